@@ -113,6 +113,7 @@ func (m *listMachine) Apply(batch *pebble.Batch, command []byte) {
 }
 
 func (m *listMachine) SetLeader(isLeader bool) {
+	m.process.hasServed.CompareAndSwap(false, isLeader)
 	m.updateHistory(func(h *history) {
 		if isLeader == m.isLeader {
 			h.addViolationLocked("%s got SetLeader(%t) twice", m.group.self, isLeader)

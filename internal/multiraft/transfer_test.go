@@ -15,13 +15,15 @@ func TestTransferTargetWithAnotherStateNeverServes(t *testing.T) {
 	c := newRunningCluster(t, 0)
 	c.waitForQuiescence()
 	c.getProcess(node1).firstDivergedCount.Store(int64(c.getHistory(0).getCommandCount() + 1))
-	leaderCount := c.getHistory(0).getLeaderCount()
 	require.True(t, <-c.proposeAndTransfer(math.MinInt)) // No timeout ends the transfer on a busy machine.
-	waitUntil(t, "a successor serves or both followers stop", func() bool {
-		return c.getHistory(0).getLeaderCount() > leaderCount ||
+	waitUntil(t, "a follower serves or both followers stop", func() bool {
+		return c.getProcess(node2).hasServed.Load() || c.getProcess(node3).hasServed.Load() ||
 			c.getGroup(node2, 0).GetQuarantineReason() != "" && c.getGroup(node3, 0).GetQuarantineReason() != ""
 	})
-	require.Equal(t, leaderCount, c.getHistory(0).getLeaderCount(), "a replica with another state than the acknowledged one has served")
+	// node1 may be its own successor, with the vote of a follower that has not applied the command yet.
+	for _, follower := range []ids.NodeID{node2, node3} {
+		require.False(t, c.getProcess(follower).hasServed.Load(), "%s has served with another state than the acknowledged one", follower)
+	}
 	require.Empty(t, c.getGroup(node1, 0).GetQuarantineReason())
 	require.Equal(t, ReasonUnexposedDivergence, c.getGroup(node2, 0).GetQuarantineReason())
 }

@@ -22,3 +22,9 @@ In a scratch build, a1 started a transfer with each view. The process test then 
 
 **Still open.** A diverged leader that crashes, pauses or is cut off between an answer and its next heartbeat, at most 100 ms later, sends no digest.
 Only a follower's digest before each answer would cover that, at one more round trip per `single_site` step.
+
+## The first test was wrong
+
+`TestTransferTargetWithAnotherStateNeverServes` failed 22 of 395 runs on a busy machine, because it counted any new leader as one with another state. The former leader, which has the
+acknowledged state, can be elected again by a follower that has not applied the command yet. The test now requires that neither follower ever serves, and waits until both have stopped.
+It passed 694 of 694 runs, and failed 10 of 10 when `MsgTimeoutNow` was not deferred. Nobody else has reviewed this replacement yet.
