@@ -8,7 +8,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
 | CI25 | open | `TestTransferTargetWithAnotherStateNeverServes`, `TestLeaderAcknowledgesNothingAfterTimeoutNow`, `TestProgramWithAnotherRuleLosesNoSingleSiteStep` | [divergence-at-a-transfer](bugs/divergence-at-a-transfer.md) |
-| FR1 | open | | [A file in flight on two dead nodes blocks its shard](five-replicas.md#what-two-dead-machines-can-still-stop) |
 | OV1 | open | | [minimum-window](minimum-window.md) |
 | Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope` | [power-cuts](power-cuts.md) |
 | Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator` | [power-cuts](power-cuts.md) |
@@ -266,6 +265,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | GR6 | fixed | `TestSiteThatDetachedBeforeAPowerLossResumes` | [reboot-after-graceful-stop](bugs/reboot-after-graceful-stop.md) |
 | RO1 | fixed | `TestLoneSiteRestoredWithTruncatedAnchorsSealsNothingTwice`, `TestStampDetectsARestore` | [damaged-anchor-stamp](bugs/damaged-anchor-stamp.md) |
 | FS1 | fixed | `TestFenceNamesTheNodesThatMayStillAcknowledge`, `TestFenceWhoseProposalEndsAfterAnAttemptHasUnknownOutcome` | [fence-applies-after-no-quorum](bugs/fence-applies-after-no-quorum.md) |
+| FR1 | fixed | `TestNoShardWaitsForAFileOfTwoDeadMachines` | [third-holder](third-holder.md) |
 | FS2 | fixed | `TestPeerTakesOverFromSiteWithSlowDiskAndDeadNode`, `TestSiteIsStalledOnlyAfterMostOfItHasBeenDownForTheDelay` | [slow-disk-and-dead-node](bugs/slow-disk-and-dead-node.md) |
 | FS3 | fixed | `TestRelayedUploadCompletesOnSlowLink` | [relayed-upload-times-out](bugs/relayed-upload-times-out.md) |
 | FS4 | fixed | `TestHandoffWithoutThePeerSiteKeepsAFileDeleted` | [handoff-in-link-cut-revives-files](bugs/handoff-in-link-cut-revives-files.md) |

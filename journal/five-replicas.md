@@ -85,7 +85,7 @@ the ranges overlap. Records take two thirds more disk. With three replicas the w
 
 An *unknown* file of a group with two nodes down answers 503 instead of 404.
 
-A step can commit while its file is on only two nodes and has not crossed. If exactly those two die then, the other site's gate waits for the file, and that shard
+The following is [fixed](third-holder.md). A step could commit while its file is on only two nodes and has not crossed. If exactly those two die then, the other site's gate waits for the file, and that shard
 confirms no later step of this site until one of them returns (FR1). One of the two must be the node that sends the file, and the window is the lag of the third copy.
 None of the runs above hit it. To reproduce it in virtual time, cut a2 one-way from site b and from all of its site but a4, send it 200 creates, and power off both after 60 ms.
 A create at a1 then failed for the full 2 minutes of the test. In a second run a4 returned, all creates succeeded, and the history had no violation.

@@ -22,6 +22,8 @@ type environment struct {
 	groups  *groupTable
 	verdict verdictSignal
 	cleanup cleanupState
+	// pendingUploads has the files of this node's uploads that may lack their third holder.
+	pendingUploads waiterTable
 
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -10,8 +10,8 @@ import (
 // expectedArrivalWait is short, because Ensure's own wait for a file that does not arrive follows it.
 const expectedArrivalWait = 50 * time.Millisecond
 
-// expectedTable has the waiters of each file for which an early lookup is running.
-type expectedTable struct {
+// waiterTable has the waiters of each file for which an operation is running.
+type waiterTable struct {
 	mutex   sync.Mutex
 	waiters map[ids.FileKey][]func()
 }
@@ -24,7 +24,7 @@ func (r *Resolver) ExpectFile(key ids.FileKey) {
 	}
 }
 
-func (t *expectedTable) addFile(key ids.FileKey) (isAdded bool) {
+func (t *waiterTable) addFile(key ids.FileKey) (isAdded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.waiters == nil {
@@ -35,7 +35,7 @@ func (t *expectedTable) addFile(key ids.FileKey) (isAdded bool) {
 	return !isRunning
 }
 
-func (t *expectedTable) addWaiter(key ids.FileKey, resume func()) (isRunning bool) {
+func (t *waiterTable) addWaiter(key ids.FileKey, resume func()) (isRunning bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	waiters, isRunning := t.waiters[key]
@@ -45,7 +45,7 @@ func (t *expectedTable) addWaiter(key ids.FileKey, resume func()) (isRunning boo
 	return isRunning
 }
 
-func (t *expectedTable) removeFile(key ids.FileKey) {
+func (t *waiterTable) removeFile(key ids.FileKey) {
 	t.mutex.Lock()
 	waiters := t.waiters[key]
 	delete(t.waiters, key)

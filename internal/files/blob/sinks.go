@@ -57,7 +57,7 @@ type verifyingSink struct {
 }
 
 // openVerifiedSiteWrite is openSiteWrite for bytes from a client or from the peer site.
-func (c *QuorumClient) openVerifiedSiteWrite(channel transport.Channel, key ids.FileKey) transfer.Sink {
+func (c *QuorumClient) openVerifiedSiteWrite(channel transport.Channel, key ids.FileKey) *verifyingSink {
 	return &verifyingSink{c.openSiteWrite(channel, key), newFileDigest()}
 }
 

@@ -41,6 +41,8 @@ type siteWrite struct {
 	// streams has the first targets of order.nodes.
 	streams []*transfer.Stream
 	size    int64
+	// onRemoteCopy, unless nil, is called for each other node that has stored the file, also after the write has succeeded.
+	onRemoteCopy func(ids.NodeID)
 
 	// The fields below are set by Commit.
 	ctx       context.Context
@@ -207,6 +209,9 @@ func (w *siteWrite) addSubstituteAndUnlock(index int) {
 
 func (w *siteWrite) receiveResult(index int, isNew bool, err error) {
 	node, isMoved := w.order.nodes[index], errors.Is(err, errPlacementChanged)
+	if err == nil && node != w.quorum.self && w.onRemoteCopy != nil {
+		w.onRemoteCopy(node)
+	}
 	w.mutex.Lock()
 	if w.isFinished {
 		w.mutex.Unlock()
