@@ -27,7 +27,7 @@ seals other than those already shown. So a follower that differs always stops, a
 peer. A replica that has not led since its last match is quarantined but not merged, since it may hold a step whose rejection a client has seen.
 
 The entries that a leader applies in its last 100 ms may reach the followers without a digest. The running hash between the sites covers them if they
-were `two_site`. Otherwise the former leader differs from its successor when it returns, and is merged like any other copy.
+were `two_site`. A detached leader [waits for a quorum's digests](bugs/divergence-at-a-transfer.md) before it answers. A former leader that differs from its successor when it returns is merged like any other copy.
 
 A change to the bytes that a command writes must now wait for a cluster version, even if older programs would ignore it.
 

@@ -6,7 +6,7 @@ import "go.etcd.io/raft/v3/raftpb"
 // state to each append and heartbeat, and a follower stops if its own digest at that entry differs. The message
 // that lets a follower apply an entry usually has that entry's digest, also the last one before quiescence.
 //
-// The leader is right even against all its followers, because it has already shown its results to others.
+// The leader is right even against all its followers, because it may have sent its results to the other site.
 // The group then loses its majority and is rebuilt from the leader's replica. See journal/replica-comparison.md.
 
 // ReasonUnexposedDivergence is the quarantine reason of a replica whose differing results nobody has seen.
@@ -28,11 +28,18 @@ type DigestSource interface {
 // stateDigest describes the state after one entry. A value of 0 means that it is unknown.
 type stateDigest struct{ index, term, value uint64 }
 
+func getLaterDigest(first, second stateDigest) stateDigest {
+	if second.index > first.index {
+		return second
+	}
+	return first
+}
+
 type digestComparison struct {
 	// recent is indexed by the entry's index modulo its length.
 	recent [recentDigestCount]stateDigest
-	// awaited holds the leader's earliest and latest digest that this replica has yet to reach.
-	awaited [2]stateDigest
+	// awaited holds the leader's earliest and latest digest that this replica has yet to reach, and the latest of its voters.
+	awaited [3]stateDigest
 	// ledIndex is the last entry that this replica may have applied as the leader.
 	ledIndex, matchedIndex, appliedIndex uint64
 }
@@ -41,8 +48,8 @@ type digestComparison struct {
 func (c *digestComparison) addOwnDigest(own stateDigest) (differs bool) {
 	c.recent[own.index%recentDigestCount], c.appliedIndex = own, own.index
 	for _, awaited := range c.awaited {
-		if awaited.index == own.index {
-			return c.compareDigest(awaited)
+		if awaited.index == own.index && c.compareDigest(awaited) {
+			return true
 		}
 	}
 	return false
@@ -57,6 +64,16 @@ func (c *digestComparison) addLeaderDigest(leader stateDigest) (differs bool) {
 		c.awaited[0] = leader
 	}
 	return false
+}
+
+// addVoterDigest is addLeaderDigest for the digest of a vote.
+func (c *digestComparison) addVoterDigest(voter stateDigest) (differs bool) {
+	c.awaited[2] = getLaterDigest(c.awaited[2], voter)
+	return c.compareDigest(voter)
+}
+
+func (c *digestComparison) hasComputed(digest stateDigest) bool {
+	return c.recent[digest.index%recentDigestCount] == digest
 }
 
 func (c *digestComparison) compareDigest(leader stateDigest) (differs bool) {
@@ -101,19 +118,40 @@ func (g *Group) recordDigest() {
 	}
 }
 
+func (m *WireMessage) getStateDigest() stateDigest {
+	return stateDigest{m.DigestIndex, m.DigestTerm, m.Digest}
+}
+
+func (m *WireMessage) setDigest(digest stateDigest) {
+	m.DigestIndex, m.DigestTerm, m.Digest = digest.index, digest.term, digest.value
+}
+
 func (g *Group) attachDigest(message *WireMessage) {
-	if g.election.isTransferring && !g.isServing {
-		return // Nobody sees this leader's further results, so they must not stop its successor.
-	}
-	if messageType := message.getRaftType(); messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat {
-		latest := g.digests.recent[g.digests.appliedIndex%recentDigestCount]
-		message.DigestIndex, message.DigestTerm, message.Digest = latest.index, latest.term, latest.value
+	switch message.getRaftType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if g.election.isTransferring && !g.isServing {
+			return // Nobody sees this leader's further results, so they must not stop its successor.
+		}
+		message.setDigest(g.digests.recent[g.digests.appliedIndex%recentDigestCount])
+	case raftpb.MsgVoteResp:
+		message.setDigest(g.stateConfirmation.agreed)
+	default:
 	}
 }
 
-func (g *Group) checkLeaderDigest(message *WireMessage) {
-	if message.Digest != 0 && g.digests.addLeaderDigest(stateDigest{message.DigestIndex, message.DigestTerm, message.Digest}) {
+func (g *Group) checkDigest(message *WireMessage) {
+	digest, differs := message.getStateDigest(), false
+	switch {
+	case digest.value == 0:
+	case message.getRaftType() == raftpb.MsgVoteResp:
+		differs = g.digests.addVoterDigest(digest)
+	default:
+		differs = g.digests.addLeaderDigest(digest)
+	}
+	if differs {
 		g.stopDivergedReplica()
+	} else if message.NeedsDigestEcho {
+		g.stateConfirmation.pendingEcho = digest
 	}
 }
 

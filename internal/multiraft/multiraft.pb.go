@@ -151,9 +151,14 @@ type WireMessage struct {
 	Query  *ReplicaQuery  `protobuf:"bytes,30,opt,name=query,proto3" json:"query,omitempty"`
 	Answer *ReplicaAnswer `protobuf:"bytes,31,opt,name=answer,proto3" json:"answer,omitempty"`
 	// In an append or a heartbeat: the leader's last applied entry and the digest of its state, or 0.
-	DigestIndex   uint64 `protobuf:"varint,90,opt,name=digest_index,json=digestIndex,proto3" json:"digest_index,omitempty"`
-	DigestTerm    uint64 `protobuf:"varint,91,opt,name=digest_term,json=digestTerm,proto3" json:"digest_term,omitempty"`
-	Digest        uint64 `protobuf:"fixed64,92,opt,name=digest,proto3" json:"digest,omitempty"`
+	// In a vote: the last digest on which the voter has agreed with another replica through an echo, or 0.
+	DigestIndex uint64 `protobuf:"varint,90,opt,name=digest_index,json=digestIndex,proto3" json:"digest_index,omitempty"`
+	DigestTerm  uint64 `protobuf:"varint,91,opt,name=digest_term,json=digestTerm,proto3" json:"digest_term,omitempty"`
+	Digest      uint64 `protobuf:"fixed64,92,opt,name=digest,proto3" json:"digest,omitempty"`
+	// In a heartbeat: the follower must echo the digest once it has computed the same. From cluster version 5.
+	NeedsDigestEcho bool `protobuf:"varint,93,opt,name=needs_digest_echo,json=needsDigestEcho,proto3" json:"needs_digest_echo,omitempty"`
+	// The message is no Raft message, but that echo.
+	IsDigestEcho  bool `protobuf:"varint,94,opt,name=is_digest_echo,json=isDigestEcho,proto3" json:"is_digest_echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +338,20 @@ func (x *WireMessage) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *WireMessage) GetNeedsDigestEcho() bool {
+	if x != nil {
+		return x.NeedsDigestEcho
+	}
+	return false
+}
+
+func (x *WireMessage) GetIsDigestEcho() bool {
+	if x != nil {
+		return x.IsDigestEcho
+	}
+	return false
 }
 
 // ReplicaQuery asks a replica to describe its log.
@@ -987,7 +1006,7 @@ const file_internal_multiraft_multiraft_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/multiraft/multiraft.proto\x12\x14serafin.multiraft.v1\"V\n" +
 	"\tWireFrame\x12=\n" +
-	"\bmessages\x18\x03 \x03(\v2!.serafin.multiraft.v1.WireMessageR\bmessagesJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xd4\x05\n" +
+	"\bmessages\x18\x03 \x03(\v2!.serafin.multiraft.v1.WireMessageR\bmessagesJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa6\x06\n" +
 	"\vWireMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1e\n" +
 	"\n" +
@@ -1014,7 +1033,9 @@ const file_internal_multiraft_multiraft_proto_rawDesc = "" +
 	"\fdigest_index\x18Z \x01(\x04R\vdigestIndex\x12\x1f\n" +
 	"\vdigest_term\x18[ \x01(\x04R\n" +
 	"digestTerm\x12\x16\n" +
-	"\x06digest\x18\\ \x01(\x06R\x06digest\">\n" +
+	"\x06digest\x18\\ \x01(\x06R\x06digest\x12*\n" +
+	"\x11needs_digest_echo\x18] \x01(\bR\x0fneedsDigestEcho\x12$\n" +
+	"\x0eis_digest_echo\x18^ \x01(\bR\fisDigestEcho\">\n" +
 	"\fReplicaQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\x95\x03\n" +

@@ -45,6 +45,8 @@ type quiescenceState struct {
 // followerState is what a leader knows about another member.
 type followerState struct {
 	quiescenceIndex uint64
+	// echoedIndex is the last entry whose digest it has echoed.
+	echoedIndex uint64
 	// silentTickCount counts the heartbeats since its last response.
 	silentTickCount int
 }
@@ -118,7 +120,7 @@ func (g *Group) needsTicks() bool {
 	case !g.IsVerified():
 		return g.GetQuarantineReason() == ""
 	case g.role == raft.StateLeader:
-		return g.readIndex.isRequesting || !g.isIdleLeader() || !g.areFollowersQuiescent()
+		return g.readIndex.isRequesting || g.needsEchoes() || !g.isIdleLeader() || !g.areFollowersQuiescent()
 	case g.leader == raft.None:
 		return g.isVoter(g.self.getRaftID())
 	default:

@@ -56,8 +56,8 @@ func (g *Group) cancelReadIndex() {
 	g.readIndex.needsResolution = len(g.readIndex.waiters) > 0
 }
 
-// resolveConfirmations answers the waiters that it can, and requests a confirmation for the others.
-func (g *Group) resolveConfirmations() {
+// resolveLeadershipWaiters answers the waiters that it can, and requests a confirmation for the others.
+func (g *Group) resolveLeadershipWaiters() {
 	g.readIndex.needsResolution = false
 	for range len(g.readIndex.waiters) { // Waiters that the callbacks add are left for the next call.
 		waiter := g.readIndex.waiters[0]

@@ -23,6 +23,7 @@ func (g *Group) processReady() {
 		g.flushMachine()
 	}
 	g.sendTimeoutNowIfDue()
+	g.queueEchoIfDue()
 }
 
 func (g *Group) submitProposals() {
@@ -82,6 +83,7 @@ func (g *Group) queueMessage(message *raftpb.Message) {
 	routed := g.encodeMessage(message)
 	switch wire := routed.message; message.GetType() {
 	case raftpb.MsgHeartbeat:
+		wire.NeedsDigestEcho = g.needsEchoes()
 		if g.isIdleLeader() && wire.Commit == g.log.lastIndex {
 			wire.QuiescenceIndex = wire.Commit
 		}

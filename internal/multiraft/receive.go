@@ -20,6 +20,8 @@ func (g *Group) receiveMessage(node ids.NodeID, wire *WireMessage) {
 	case !g.admitMessage(from, wire):
 	case wire.IsWake:
 		g.handleWakeMessage(from, wire.Term)
+	case wire.IsDigestEcho:
+		g.handleDigestEcho(from, wire)
 	default:
 		g.receiveRaftMessage(from, wire)
 	}
@@ -49,8 +51,11 @@ func (g *Group) receiveRaftMessage(from uint64, wire *WireMessage) {
 		g.withholdUnverifiedCommit(wire)
 	default:
 	}
+	isStale := wire.Term < g.term // A deposed leader's digest must not stop the replicas that have succeeded it.
 	g.stepRemoteMessage(decodeMessage(from, g.self.getRaftID(), wire), wire)
-	g.checkLeaderDigest(wire)
+	if !isStale {
+		g.checkDigest(wire)
+	}
 }
 
 func (g *Group) isEntryRefused(entry *LogEntry) bool {

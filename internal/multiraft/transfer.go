@@ -27,7 +27,7 @@ func (g *Group) sendTimeoutNowIfDue() {
 		hasUnappliedEntries && g.election.transferTickCount < transferApplyTimeoutTicks && g.stalledTickCount < maxStalledTicks {
 		return
 	}
-	g.queueFinalHeartbeats()
+	g.queueCommitHeartbeats()
 	g.queueMessage(g.election.deferredTimeoutNow)
 	g.election.deferredTimeoutNow = nil
 	g.outbox.sendFrames(g.host) // The target gets both messages in one frame, or neither.
@@ -36,9 +36,9 @@ func (g *Group) sendTimeoutNowIfDue() {
 	}
 }
 
-// queueFinalHeartbeats makes the followers apply and compare all that this leader has applied. Each follower
-// gets one, because another may be elected if the target stops.
-func (g *Group) queueFinalHeartbeats() {
+// queueCommitHeartbeats makes the followers apply and compare all that this leader has applied. Each follower
+// gets one, because any may be elected next.
+func (g *Group) queueCommitHeartbeats() {
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id != g.leader {
 			commitIndex := min(progress.Match, g.log.applied.Index)

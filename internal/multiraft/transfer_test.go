@@ -14,7 +14,7 @@ import (
 func TestTransferTargetWithAnotherStateNeverServes(t *testing.T) {
 	c := newRunningCluster(t, 0)
 	c.waitForQuiescence()
-	c.getProcess(node1).firstDivergedCount.Store(int64(c.getHistory(0).getCommandCount() + 1))
+	c.divergeAtNextCommand(node1)
 	require.True(t, <-c.proposeAndTransfer(math.MinInt)) // No timeout ends the transfer on a busy machine.
 	waitUntil(t, "a follower serves or both followers stop", func() bool {
 		return c.getProcess(node2).hasServed.Load() || c.getProcess(node3).hasServed.Load() ||

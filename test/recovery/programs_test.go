@@ -77,7 +77,7 @@ func TestProgramWithAnotherRuleServesNoOtherSeal(t *testing.T) {
 	f.waitForStatusText("Healthy")
 }
 
-// Only the patched leader's replica has the steps that it acknowledges.
+// Both followers of the patched leader stop at its first view, so only its replica has the signatures that it has acknowledged.
 func TestProgramWithAnotherRuleLosesNoSingleSiteStep(t *testing.T) {
 	f, _ := startWithPatchedNode(t, lateViewsProgram)
 	envelopeIDs := f.createEnvelopes("a", 36)

@@ -55,8 +55,9 @@ func (m *machine) writeHeader() {
 
 // GetDigest returns a hash of the stored header, which covers all writes since clusterversion.Recovery. Before
 // that version it returns 0. Replicas that have applied the same commands must have the same digest.
-func (r *Replica) GetDigest() uint64 {
-	m := r.machine
+func (r *Replica) GetDigest() uint64 { return r.machine.getDigest() }
+
+func (m *machine) getDigest() uint64 {
 	if !m.isVersionActive(clusterversion.Recovery) {
 		return 0
 	}

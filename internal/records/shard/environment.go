@@ -52,6 +52,9 @@ type Consensus interface {
 	// ConfirmLeadership calls done once this replica is known to have been the only leader at a moment after
 	// the call. It never calls done if SetLeader(false) comes first.
 	ConfirmLeadership(done func())
+	// ConfirmState calls done, in call order, once a quorum has computed the digest that this replica has at the
+	// call. It never calls done if SetLeader(false) comes first. It needs clusterversion.ExtendedRules.
+	ConfirmState(done func())
 }
 
 // Files is the file store of this site.

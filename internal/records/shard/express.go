@@ -65,7 +65,7 @@ func (x *expressReplicator) sendExpress(o *operation, key ids.EnvelopeKey, steps
 	}
 	x.waiters[key] = append(x.waiters[key], x.operations.awaitSuccess(o, func() {}))
 	generation := x.generation
-	x.peer.callPeer(&Call{Express: request}, func(_ *Reply, err error) {
+	x.callWithExpress(request, func(_ *Reply, err error) {
 		if err == nil && generation == x.generation {
 			x.recordConfirmation(key, uint32(end))
 		}

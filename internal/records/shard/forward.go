@@ -185,6 +185,6 @@ func (f *forwarder) handleForwardResult(o *operation, result *Result) {
 		// What the peer has or has not applied says nothing about this site.
 		f.operations.failOperation(o, problem.Unavailablef(problem.Reason(result.Problem.Reason), "%s", result.Problem.Detail))
 	default:
-		f.operations.finishOperation(o, result)
+		f.operations.deliverResult(o, result)
 	}
 }

@@ -13,6 +13,7 @@ type leadership struct {
 	machine     *machine
 	proposer    *proposer
 	protocol    *crosssite.State
+	states      stateConfirmer
 	isStopped   bool
 
 	// now is the time of the latest event. wakeTime is the earliest time that needs a Flush, and

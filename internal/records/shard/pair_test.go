@@ -45,6 +45,9 @@ type instantGroup struct {
 	frozenTime time.Time
 	// isPeerGone is the site's verdict. Calls to the peer then fail.
 	isPeerGone, isFenced bool
+	// While defersConfirmations is set, ConfirmState adds its callback to deferredConfirmations.
+	defersConfirmations   bool
+	deferredConfirmations []func()
 }
 
 func newSitePair(t testing.TB) *sitePair { return newSitePairAtVersion(t, clusterversion.Current) }
@@ -187,6 +190,14 @@ func (*instantGroup) IsRecoveryRequested() bool     { return false }
 func (*instantGroup) IsPeerDeclaredDestroyed() bool { return false }
 func (g *instantGroup) VerifyFiles(files []ids.FileInfo, done func(error)) {
 	g.EnsureFiles(files, false, done)
+}
+
+func (g *instantGroup) ConfirmState(done func()) {
+	if g.defersConfirmations {
+		g.deferredConfirmations = append(g.deferredConfirmations, done)
+	} else {
+		g.postEvent(done)
+	}
 }
 
 func (*instantGroup) IsFileDoubtful(ids.FileInfo) bool { return false }

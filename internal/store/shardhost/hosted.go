@@ -107,6 +107,14 @@ func (r *hostedReplica) ConfirmLeadership(done func()) {
 	})
 }
 
+func (r *hostedReplica) ConfirmState(done func()) {
+	r.group.ConfirmState(func(isConfirmed bool) {
+		if isConfirmed {
+			done()
+		}
+	})
+}
+
 func (r *hostedReplica) GetTime() time.Time { return time.Now() }
 
 func (r *hostedReplica) GetRandom() uint64 { return rand.Uint64() }

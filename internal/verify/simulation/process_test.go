@@ -57,6 +57,10 @@ type process struct {
 	epochArrivalTime       time.Duration
 
 	peer peerEvidence
+
+	// stateWaiters holds the pending callbacks of ConfirmState in stateWaiterTerm, in call order.
+	stateWaiters    []func()
+	stateWaiterTerm int
 }
 
 func newProcess(g *group, index int, storage *memoryStorage, appliedCount int) *process {
@@ -192,6 +196,20 @@ func (p *process) ConfirmLeadership(done func()) {
 				done()
 			}
 		})
+	})
+}
+
+// ConfirmState takes a quorum's round trip. Simulated replicas never diverge.
+func (p *process) ConfirmState(done func()) {
+	term := p.term
+	if p.stateWaiterTerm != term {
+		p.stateWaiters, p.stateWaiterTerm = nil, term
+	}
+	p.stateWaiters = append(p.stateWaiters, done)
+	p.ConfirmLeadership(func() {
+		oldest := p.stateWaiters[0]
+		p.stateWaiters = p.stateWaiters[1:]
+		oldest()
 	})
 }
 
