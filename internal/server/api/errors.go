@@ -71,7 +71,7 @@ func (c *call) newProblemDocument(err error) problemDocument {
 	if public.Code == problem.Overloaded {
 		c.trace.refusalCause = public.Reason
 		c.refusalLog.Do(func() {
-			slog.Warn("refusing requests with 429", "cause", public.Reason, "route", c.route.pattern, "detail", public.Detail)
+			slog.Warn("refusing requests with 429", c.trace.addIDAttributes("cause", public.Reason, "route", c.route.pattern, "detail", public.Detail)...)
 		})
 	}
 	if public.Code == problem.Unavailable {
@@ -95,7 +95,7 @@ func (d problemDocument) appendJSON(buffer []byte) []byte {
 func (c *call) logError(err error) {
 	if !c.hasLoggedError {
 		c.hasLoggedError = true
-		slog.Error("request failed", "method", c.request.Method, "route", c.route.pattern, "error", err)
+		slog.Error("request failed", c.trace.addIDAttributes("method", c.request.Method, "route", c.route.pattern, "error", err)...)
 	}
 }
 

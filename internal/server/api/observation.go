@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -43,29 +43,44 @@ type requestTrace struct {
 	recorder *timing.Recorder
 	// clientRequestID is the header of the request. It is valid until the handler returns.
 	clientRequestID []byte
-	// requestID and stages are set with the response's header.
-	requestID    string
+	// requestID is random, because a counter would reveal the traffic of other tenants.
+	requestID uint64
+	// stages is set with the response's header.
 	stages       timing.Breakdown
 	refusalCause problem.Reason
 	// isLongRunning exempts a request that waits on purpose from the log of slow requests.
 	isLongRunning bool
 }
 
-// addTraceHeaders uses a random id, because a counter would reveal the traffic of other tenants.
+func (t *requestTrace) appendRequestID(buffer []byte) []byte {
+	var id [8]byte
+	binary.BigEndian.PutUint64(id[:], t.requestID)
+	return hex.AppendEncode(buffer, id[:])
+}
+
+// addIDAttributes surrounds the attributes of a log line with the ids of the request. The log's handler escapes the client's id.
+func (t *requestTrace) addIDAttributes(attributes ...any) []any {
+	attributes = append([]any{"request_id", string(t.appendRequestID(nil))}, attributes...)
+	if id := t.clientRequestID; len(id) > 0 {
+		attributes = append(attributes, "client_request_id", string(id[:min(len(id), maxClientRequestIDLength)]))
+	}
+	return attributes
+}
+
 func (c *call) addTraceHeaders() {
-	var random [8]byte
 	var buffer [320]byte
-	binary.BigEndian.PutUint64(random[:], rand.Uint64())
+	id := c.trace.appendRequestID(buffer[:0])
 	c.trace.stages = c.trace.recorder.GetBreakdown(time.Since(c.startTime))
 	// Both values share one allocation.
-	values, idLength := string(c.trace.stages.AppendHeader(hex.AppendEncode(buffer[:0], random[:]))), hex.EncodedLen(len(random))
-	c.trace.requestID = values[:idLength]
-	c.exchange.AddHeader(requestIDHeaderName, c.trace.requestID)
-	c.exchange.AddHeader(timing.HeaderName, values[idLength:])
+	values := string(c.trace.stages.AppendHeader(id))
+	c.exchange.AddHeader(requestIDHeaderName, values[:len(id)])
+	c.exchange.AddHeader(timing.HeaderName, values[len(id):])
 }
 
 func (c *call) reportRequest() {
-	// Only a handler that panicked has set no status.
+	if c.status == 0 {
+		c.logError(errors.New("the handler panicked before the response began"))
+	}
 	observed := Observation{
 		Route: c.route.pattern, Method: c.request.Method, Status: cmp.Or(c.status, http.StatusInternalServerError),
 		Duration: time.Since(c.startTime), Stages: c.trace.stages, RefusalCause: c.trace.refusalCause,
@@ -107,16 +122,13 @@ func (l *slowRequestLog) logIfSlow(logger *slog.Logger, now time.Time, trace *re
 		}
 	}
 	attributes := []any{
-		"request_id", trace.requestID, "method", observed.Method, "route", observed.Route, "status", observed.Status, "duration", own.Total,
+		"method", observed.Method, "route", observed.Route, "status", observed.Status, "duration", own.Total,
 		"stage", stageName, "stage_node", nodeName, "timing", string(observed.Stages.AppendHeader(nil)), "suppressed", suppressedCount,
 	}
 	if shard, isKnown := trace.recorder.GetSlowestShard(); isKnown {
 		attributes = append(attributes, "shard", shard)
 	}
-	if id := trace.clientRequestID; len(id) > 0 {
-		attributes = append(attributes, "client_request_id", string(id[:min(len(id), maxClientRequestIDLength)]))
-	}
-	logger.Warn("slow request", attributes...)
+	logger.Warn("slow request", trace.addIDAttributes(attributes...)...)
 }
 
 // reserveLine returns the number of lines that were refused since the previous allowed one.

@@ -28,7 +28,7 @@ func TestEveryAnswerHasANewRequestIDAndATiming(t *testing.T) {
 func TestSlowRequestLogNamesStageAndNodeAtALimitedRate(t *testing.T) {
 	var slowRequests slowRequestLog
 	startTime := time.Now()
-	trace := &requestTrace{requestID: "1f", recorder: timing.NewRecorder(t.Context()), clientRequestID: []byte(strings.Repeat("c", 500))}
+	trace := &requestTrace{requestID: 0x1f, recorder: timing.NewRecorder(t.Context()), clientRequestID: []byte(strings.Repeat("c", 500))}
 	span := timing.StartSpan(trace.recorder)
 	time.Sleep(time.Microsecond)
 	span.RecordShard(7)
@@ -39,7 +39,7 @@ func TestSlowRequestLogNamesStageAndNodeAtALimitedRate(t *testing.T) {
 	}
 	const slowGate = "body;dur=900, commit;dur=2;desc=a1, gate;dur=300;desc=b2, total;dur=1203"
 	require.Empty(t, logRequest(0, "body;dur=900, total;dur=950"))
-	require.Regexp(t, "request_id=1f .* stage=gate stage_node=b2 .* suppressed=0 shard=7 client_request_id=c{128}\n", logRequest(0, slowGate))
+	require.Regexp(t, "request_id=0{14}1f .* stage=gate stage_node=b2 .* suppressed=0 shard=7 client_request_id=c{128}\n", logRequest(0, slowGate))
 	require.Empty(t, logRequest(slowRequestLogInterval-1, slowGate))
 	require.Regexp(t, "stage=other .* suppressed=1", logRequest(slowRequestLogInterval, "commit;dur=2;desc=a1, total;dur=300"))
 }
