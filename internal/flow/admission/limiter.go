@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/watchdog"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 	maxBacklogAge = 120 * time.Millisecond
 	// maxLinkBacklogAge replaces it on the link, whose queue pauses for calibrationDuration.
 	maxLinkBacklogAge = maxOverloadAge + calibrationDuration
-	// waitTimeout leaves time for the request before its 503 is due.
+	// waitTimeout leaves time for the request before its 503 is due. It includes the request's earlier waits.
 	waitTimeout = 3 * time.Second
 	// minQueueLength keeps the resource busy between random arrivals.
 	minQueueLength = 3
@@ -87,7 +88,7 @@ type Permit struct {
 func (l *Limiter) AcquirePermit(ctx context.Context, account Account, cost int64) (Permit, error) {
 	w, err := l.enqueueRequest(account, cost, true, time.Now)
 	if w != nil {
-		waitCtx, cancel := context.WithTimeout(ctx, waitTimeout)
+		waitCtx, cancel := context.WithTimeout(ctx, waitTimeout-watchdog.GetUsedTime(ctx))
 		defer cancel()
 		if err = l.waitForGrant(waitCtx, w); err != nil && ctx.Err() == nil && !w.isRefused {
 			if state := l.getState(); state.Used+state.Queued < l.minRefusalDemand {
