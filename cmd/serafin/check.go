@@ -72,6 +72,7 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 	set.BoolVar(&flags.trial.DestroysSites, "destroy-sites", true, "include the random destruction and rebuild of a site that is ahead of the other")
 	set.BoolVar(&flags.trial.SlowsNodes, "slow-nodes", true, "include random faults that slow the network or the CPU of a node")
 	set.BoolVar(&flags.trial.FailsNodePairs, "fail-node-pairs", true, "include random failures of two nodes at once, in a site of seven or more")
+	set.BoolVar(&flags.trial.FloodsNodes, "flood-nodes", true, "include random floods of one tenant's feed reads, lists, downloads or uploads at a node")
 	set.BoolVar(&flags.trial.Workload.ReusesBulkKeys, "reuse-bulk-keys", true, "include bulk sends that reuse a key for other rows")
 	set.IntVar(&flags.trial.OverloadedLinkMbit, "overload-link-mbit", 0, "cap the link at this many Mbit/s, and include random episodes in which one tenant offers twice that")
 	set.StringVar(&flags.trial.Executable, "server", "", "serafin program that runs the temporary cluster (default this program)")

@@ -34,7 +34,7 @@ func TestRandomFaults(t *testing.T) {
 // TestCheckCommandRepeatsSeeds is the short form of the long run, with the extended workload.
 func TestCheckCommandRepeatsSeeds(t *testing.T) {
 	requireSeedPair(t, 3, "--duration=25s", "--partition-sites=false", "--power-loss=false", "--destroy-sites=false", "--reuse-bulk-keys=false",
-		"--slow-nodes=false", "--fail-node-pairs=false")
+		"--slow-nodes=false", "--fail-node-pairs=false", "--flood-nodes=false")
 }
 
 // TestStorageSweep is the short form of the sweep.

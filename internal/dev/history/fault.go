@@ -55,6 +55,8 @@ const (
 	Slow  FaultKind = "slow"
 	// Overload is a time in which the tenant in Detail offers more files than the link takes. It has no Target.
 	Overload FaultKind = "overload"
+	// Flood is a time in which the tenant in Detail repeats feed reads, lists, downloads or uploads at one node. It has no Target.
+	Flood FaultKind = "flood"
 	// HoldBulk stops the transfer of files between the sites.
 	HoldBulk FaultKind = "hold"
 	// Damage corrupts or removes files on the disk of a node or the witness.

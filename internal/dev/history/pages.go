@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -87,6 +88,16 @@ func (r *Recorder) ReadEvents(ctx context.Context, target Target, passID string,
 			})
 		}
 	}
+	return r.addOperation(operation)
+}
+
+// DiscardPage makes one attempt to get a large first page of kind List or Feed. It records the answer without its items.
+func (r *Recorder) DiscardPage(ctx context.Context, target Target, kind Kind) *Operation {
+	// The limit varies, because equal reads of the feed would share one read.
+	const maxLimit, limitCount = 1000, 100
+	path := fmt.Sprintf("%s?limit=%d", map[Kind]string{List: "/v1/envelopes", Feed: "/v1/events"}[kind], maxLimit-rand.IntN(limitCount))
+	operation := &Operation{Kind: kind, Target: target, Page: &Page{PassID: r.NewID()}}
+	r.fetchPage(ctx, operation, httpRequest{method: http.MethodGet, path: path}, &struct{}{})
 	return r.addOperation(operation)
 }
 

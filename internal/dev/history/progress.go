@@ -97,11 +97,20 @@ func (r *Recorder) fetchFindings(ctx context.Context) (lines []string) {
 	return lines
 }
 
-// IsRecoveryAdvised reports whether `serafin status` says that a shard in doubt at site waits for `serafin site recover`.
+// FindDoubt returns the finding of `serafin status` about shards in doubt at site, or "".
+func (r *Recorder) FindDoubt(ctx context.Context, site string) string {
+	for _, line := range r.fetchFindings(ctx) {
+		if strings.HasPrefix(line, "shard_in_doubt: ") && strings.Contains(line, "shards at site "+site) {
+			return line
+		}
+	}
+	return ""
+}
+
+// IsRecoveryAdvised reports whether a shard in doubt at site waits for `serafin site recover` of that site, and not of the other one.
 func (r *Recorder) IsRecoveryAdvised(ctx context.Context, site string) bool {
-	return slices.ContainsFunc(r.fetchFindings(ctx), func(line string) bool {
-		return strings.HasPrefix(line, "shard_in_doubt: ") && strings.Contains(line, "shards at site "+site) && strings.Contains(line, "`serafin site recover")
-	})
+	doubt := r.FindDoubt(ctx, site)
+	return strings.Contains(doubt, "`serafin site recover`") || strings.Contains(doubt, "`serafin site recover "+site+"`")
 }
 
 // addFindings appends the present findings to err.

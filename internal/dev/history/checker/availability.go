@@ -92,7 +92,7 @@ func (x *index) findHandoffEvidence(o *operation) *operation {
 }
 
 // checkNoFalseOverload demands that a node refuses a request only while it has its lowest limit of requests in flight,
-// or while files are held back, which to the node is a saturated link, or if its own tenant overloads the link.
+// or while files are held back, which to the node is a saturated link, or if its own tenant overloads the link or floods a node.
 func checkNoFalseOverload(x *index, report reportFunc) {
 	holds := x.listIntervals(history.HoldBulk)
 	operationsByNode := map[string][]*operation{}
@@ -113,7 +113,7 @@ func checkNoFalseOverload(x *index, report reportFunc) {
 
 func (x *index) isGreedy(o *operation) bool {
 	return slices.ContainsFunc(x.Faults, func(fault history.Fault) bool {
-		return fault.Kind == history.Overload && fault.Detail == o.Tenant && overlapsAny(o.Interval, []history.Interval{fault.Interval}, settleTime)
+		return (fault.Kind == history.Overload || fault.Kind == history.Flood) && fault.Detail == o.Tenant && overlapsAny(o.Interval, []history.Interval{fault.Interval}, settleTime)
 	})
 }
 

@@ -70,14 +70,14 @@ func overlapsAny(interval history.Interval, outages []history.Interval, allowanc
 	return slices.ContainsFunc(outages, interval.Overlaps)
 }
 
-// isSettled reports that target was running, and that no fault came or went during interval or shortly before.
+// isSettled reports that target was running, and that no fault but a flood came or went during interval or shortly before.
 func (x *index) isSettled(target history.Target, interval history.Interval) bool {
 	interval.Start -= settleTime
 	for _, fault := range x.Faults {
 		downtime := getDowntime(fault)
 		isInForce := fault.Contains(interval)
 		isTargetDown := (stopsProcess(fault) || fault.Kind == history.Decommission) && (fault.Target == target.Site || fault.Target == target.Node)
-		if downtime.Overlaps(interval) && (!isInForce || isTargetDown || fault.Kind == history.Damage) {
+		if fault.Kind != history.Flood && downtime.Overlaps(interval) && (!isInForce || isTargetDown || fault.Kind == history.Damage) {
 			return false
 		}
 	}

@@ -28,6 +28,8 @@ type OptionalFaults struct {
 	LosesPower, DestroysSites bool
 	// SlowsNodes slows the network or the CPU of a node. FailsNodePairs fails two nodes of a large site at once.
 	SlowsNodes, FailsNodePairs bool
+	// FloodsNodes makes one tenant exceed its rates at a node.
+	FloodsNodes bool
 }
 
 // Injector is safe for concurrent use.

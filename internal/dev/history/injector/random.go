@@ -102,6 +102,9 @@ func (s *schedule) listTracks(meanGap time.Duration) []track {
 			tracks = append(tracks, track{func(random *rand.Rand) error { return s.failNodePair(random, site) }, procedureGapFactor * meanGap})
 		}
 	}
+	if s.FloodsNodes {
+		tracks = append(tracks, track{s.floodRandomSite, meanGap})
+	}
 	return tracks
 }
 
@@ -172,9 +175,11 @@ func (s *schedule) failNode(random *rand.Rand, site string) error {
 // superviseRepair returns once site is repaired, or the workload has ended. It runs `serafin site recover` if the site
 // waits, and the faults from startTime on allow that.
 func (s *schedule) superviseRepair(site string, startTime time.Duration) {
-	for isLast := false; !isLast && s.IsWaiting(s.procedureContext, site, history.IsRepaired); {
+	mayNeedOperator := func() bool { return s.recorder.GetHistory().MayNeedOperator(site, startTime) }
+	hasAllowedDoubt := func() bool { return mayNeedOperator() && s.recorder.FindDoubt(s.procedureContext, site) != "" }
+	for isLast := false; !isLast && (s.IsWaiting(s.procedureContext, site, history.IsRepaired) || hasAllowedDoubt()); {
 		isLast = s.loadContext.Err() != nil
-		if !s.recorder.GetHistory().MayNeedOperator(site, startTime) {
+		if !mayNeedOperator() {
 			continue
 		}
 		s.siteMutex.lockShared()

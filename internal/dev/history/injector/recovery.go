@@ -60,10 +60,10 @@ func (i *Injector) IsWaiting(ctx context.Context, site string, isRecovered func(
 	return i.recorder.WaitForStatus(ctx, site, isRecovered) != nil
 }
 
-// AreShardsWaiting reports that for OperatorDelay, shards of site are unavailable, or unrepaired while `serafin status`
-// advises `serafin site recover`. An unconfirmed shard that has a leader does not count in ShardsUnavailable.
+// AreShardsWaiting reports that for OperatorDelay, shards of site are unavailable, or are in doubt until `serafin status`
+// advises `serafin site recover`. A site with shards in doubt can be repaired and in_sync.
 func (i *Injector) AreShardsWaiting(ctx context.Context, site string) bool {
 	hasAllShards := func(status client.SiteStatus) bool { return status.ShardsUnavailable == 0 }
-	return i.IsWaiting(ctx, site, hasAllShards) ||
-		i.recorder.IsRecoveryAdvised(ctx, site) && i.IsWaiting(ctx, site, history.IsRepaired) && i.recorder.IsRecoveryAdvised(ctx, site)
+	hasNoDoubt := func(client.SiteStatus) bool { return i.recorder.FindDoubt(ctx, site) == "" }
+	return i.IsWaiting(ctx, site, hasAllShards) || i.IsWaiting(ctx, site, hasNoDoubt) && i.recorder.IsRecoveryAdvised(ctx, site)
 }

@@ -100,7 +100,7 @@ func (r storageRun) followRunbook(ctx context.Context) {
 	var uploads sync.WaitGroup
 	defer uploads.Wait()
 	uploads.Go(func() { workload.UploadLostFiles(ctx, r.recorder, injector.OperatorDelay+r.options.RecoveryTimeout) })
-	if r.recorder.GetHistory().MayNeedOperator(r.Site, 0) && r.faults.IsWaiting(ctx, r.Site, history.IsRecovered) {
+	if r.recorder.GetHistory().MayNeedOperator(r.Site, 0) && (r.faults.IsWaiting(ctx, r.Site, history.IsRecovered) || r.faults.AreShardsWaiting(ctx, r.Site)) {
 		r.faults.RequireCommand(ctx, r.options.RecoveryTimeout, history.Recover, r.Site)
 	}
 }
