@@ -20,7 +20,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z23 | open | | Five wrong assumptions about libraries and file systems, found by reading |
 | Z24 | open | | A stale clone of a node makes the original exit |
 | K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
-| K36 | open | `TestTwoFullNodesFailNoWriteAtTheOtherSite`, `TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode`, `TestTwoFullNodesStopNoCreateWithoutTheWitness`, `TestRefusalNamesTheFullNodesOfASiteThatCannotFenceItself` | [records-ignore-reserve](bugs/records-ignore-reserve.md) |
 | K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bugs/late-verdict.md) |
 | K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites`, `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` | [stop-leaves-writes-ambiguous](bugs/stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bugs/snapshots-block-writes.md) |
 | RD1 | open | | [review-of-doubt](review-of-doubt.md#what-remains) |
@@ -93,6 +92,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | CI17 | fixed | `TestDecommissionEndsIfCleanupDeletesTheHandedOffFiles`, `TestHandoffEndsIfCleanupDeletesEachNewCopy`, `TestDecommissionEndsIfACleanupRoundOverlapsEachEvidenceQuery` | [decommission-without-roles-waits](bugs/decommission-without-roles-waits.md) |
 | K27 | fixed | `TestSiteStatusCountsNodeThatStallsBriefly`, `TestUnresponsiveNodeIsUpButNotKnownToBeCurrent` | [misleading-status](bugs/misleading-status.md) |
 | K35 | fixed | `TestWitnessThatStartsDuringCutGrants`, `TestReturnedSiteSignsItsEnvelopeInCutDuringCatchUp` | [witness-start-during-cut](bugs/witness-start-during-cut.md), [cut-during-catch-up](bugs/cut-during-catch-up.md) |
+| K36 | fixed | `TestTwoFullNodesFailNoWriteAtTheOtherSite`, `TestFullSiteFencesItselfAlthoughThePeerHasOneFullNode`, `TestFullSiteThatCannotFenceItselfRefusesOnlyNewFiles`, `TestFilesInFlightWhileDisksFillBlockNoShard`, `TestRefusalNamesTheFullNodesOfASiteThatCannotFenceItself` | [records-ignore-reserve](bugs/records-ignore-reserve.md) |
 | N8 | fixed | `TestAbandonedFenceDoesNotApplyLater`, `TestExpiredCommandChangesNoMap`, `TestAbandonedFenceWithoutDeadlineDoesNotApplyLater`, `TestCommandOfDisconnectedSenderIsNotApplied`, `TestCommandOnResetStreamIsNotApplied`, `TestCommandThatWaitedInSocketIsNotApplied` | [abandoned-command-applies](bugs/abandoned-command-applies.md) |
 | N48 | fixed | `TestSimultaneousLargeUploadsDoNotTimeOut`, `TestLargeUploadCompletesOnSlowLink`, `TestRepeatedUploadUsesTheTransferOfAnEarlierAttempt` | [upload-on-slow-link](bugs/upload-on-slow-link.md) |
 | N52 | fixed | `TestOpenEnvelopeIsSignedDuringCatchUpWithoutWitness` | [catch-up-without-witness](bugs/catch-up-without-witness.md) |

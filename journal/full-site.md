@@ -31,3 +31,31 @@ The site fenced itself after 10 and 8 s, and resumed 9 s after the space was fre
 file. The resume cost 2.6 s in the first run, and 0.53 s after the fixes in `failover-time.md`. The committed tests cover the rules and the consent, but fill no disk.
 
 A site that gets less space than its backlog needs will fill and fence itself again, at the cost of another stall.
+
+## A full site that cannot fence itself
+
+Without the witness, or beside a site that is filling too, there is no fence. The first refusal of files began only after a write had timed out. By then that
+write's step was in its shard's log, and blocked it at the gate for as long as the disks were full. Views, purges and reads of open envelopes waited behind it.
+One such step got in per node every 30 s, so all shards stopped in turn.
+
+| Option | Result |
+| --- | --- |
+| Fence without the witness | Built earlier and dropped: open envelopes become unreadable. |
+| Remove the blocked step | Rejected on paper. Only a `Takeover` voids a tentative step, so it would change the protocol. |
+| Let the gate's fetches write into the reserve | Rejected on paper. It needs a new flag in every layer from the gate to the pack, and takes the space that compaction needs. |
+| **Report before refusing, and then send each file before its step (chosen)** | No new message. It deletes the timeout's guard and its polling of the peer. |
+
+- A node counts as full at nine eighths of its reserve, and stores files down to the reserve. The difference, 128 MiB, holds the files that are in flight for the up to 250 ms until its report.
+- The report is its health ballot, which both sites already received. The degraded nodes would not do, because at most half of a site is degraded.
+- While one node of the peer is full and a second is full or down, a step waits until the peer holds its files. That includes files named by hash, since a refused upload stays at its own site.
+  The peer's answer decides, so a file whose group has space succeeds.
+- A refusal is final 3 s after the last node has filled. An immediate one would fail the requests that today outlast a fence.
+- A full node now accepts its clients' steps down to three quarters of its reserve. With equal disks all nodes are full at once, and none accepted a view.
+
+Wrong guess: that a push of a file which the peer holds would succeed. A small push sends without asking, and a full node refuses before it looks the file up. It now asks first while the peer has a full node.
+
+In virtual time, with two of three nodes full, each refusal and each of 144 other requests took under 500 ms, all `two_site`. With two of five full, 60 of 60 creates succeeded.
+
+**Cost.** One more round trip for steps with files in that state, also in a large site whose groups all have space, because a site does not know its peer's placement.
+
+**Left.** If another program takes two disks from over nine eighths to under the whole reserve within 250 ms, a step in flight still blocks its shard.

@@ -34,7 +34,7 @@ That margin also allows the fence with one full disk at the peer. The peer calls
 
 **Cost.** Two disks that enter their reserves for only a moment, as in a compaction, can now cost about 10 s of `single_site`. One `statfs` per node every 100 ms.
 
-**Still open.**
+**Left open then,** and since [replaced by a refusal of only the files](../full-site.md#a-full-site-that-cannot-fence-itself):
 
 - Without the witness, writes fail until there is space or the witness returns. `TestTwoFullNodesStopNoCreateWithoutTheWitness` shows it. A build that fences without the witness was tried:
   3 of 3 creates succeeded in place of 0, but 0 of 4 reads of open envelopes in place of 4, because the peer gets no grant. That is worse, so it was dropped.
@@ -43,6 +43,6 @@ That margin also allows the fence with one full disk at the peer. The peer calls
 - A file that exceeds what two nodes have free outside their reserves gets 503 at the other site, and causes no fence. Other creates succeeded in that state (one run).
 - The first write on each node, and one in every 30 s, still ends in 503 `timeout`. So do all of them if two nodes of the full site have space, but some file group lacks a quorum.
 
-**Quick refusal.** After a timeout, a node asks the other site for its summary. If fewer than two nodes there have space, it refuses files with `disk_full` and names them, and asks again every second.
+**The first quick refusal, now removed.** After a timeout, a node asks the other site for its summary. If fewer than two nodes there have space, it refuses files with `disk_full` and names them, and asks again every second.
 A standing watch of the peer's disks was rejected: it would cost messages in an idle cluster, and would refuse writes that succeed beside a full site that is not yet seeded. So only a timeout starts a refusal, and each one expires.
 `TestRefusalNamesTheFullNodesOfASiteThatCannotFenceItself` checks it.

@@ -16,7 +16,6 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -190,13 +189,14 @@ func TestRefusalNamesTheFullNodesOfASiteThatCannotFenceItself(t *testing.T) {
 	c.WaitUntil("site b accepts a create", func() error { return c.createWithNewDocument(t) })
 }
 
-func TestTwoFullNodesStopNoCreateWithoutTheWitness(t *testing.T) {
-	knownbug.AllowFailure(t, "K36", "every create failed")
-	const attemptCount = 4 // These outlast the delay of a fence.
-	c := startFullSiteWithoutWitness(t)
-	err := c.createWithNewDocument(t)
-	for attempt := 1; err != nil && attempt < attemptCount; attempt++ {
-		err = c.createWithNewDocument(t)
-	}
-	require.NoError(t, err, "every create failed")
+func TestFileThatExceedsTheFreeSpaceOfTheOtherSiteIsRefused(t *testing.T) {
+	c := startSmallDiskCluster(t, "a1", "a2")
+	c.FillDisk("a1", testcluster.SmallDiskReserveBytes+6<<20)
+	c.FillDisk("a2", testcluster.SmallDiskReserveBytes+6<<20)
+	c.ApplyFaults("kill witness")
+	content := make([]byte, 8<<20)
+	_, _ = rand.Read(content)
+	_, err := c.b.UploadFile(t.Context(), client.NewFile("large.pdf", content))
+	require.ErrorContains(t, err, "disk_full")
+	require.NoError(t, c.createLargeEnvelopes(t, c.NewSiteClient("b"), 1))
 }

@@ -35,6 +35,8 @@ type disk struct {
 	*vfs.MemFS
 	// extraSyncDuration is a time.Duration.
 	extraSyncDuration atomic.Int64
+	// usedBytes is set by a fault. Writes do not change it.
+	usedBytes atomic.Uint64
 	// cloneMutex excludes CrashClone from Link and ReuseForWrite, which take its read lock twice and so would deadlock.
 	cloneMutex sync.Mutex
 }
@@ -51,8 +53,9 @@ func (d *disk) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCate
 	return d.MemFS.ReuseForWrite(oldPath, newPath, category)
 }
 
-func (*disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: diskSize, TotalBytes: diskSize}, nil
+func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	usedBytes := d.usedBytes.Load()
+	return vfs.DiskUsage{AvailBytes: diskSize - usedBytes, UsedBytes: usedBytes, TotalBytes: diskSize}, nil
 }
 
 func (d *disk) Create(filePath string, category vfs.DiskWriteCategory) (vfs.File, error) {

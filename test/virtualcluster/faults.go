@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/dev/devcluster"
+	"serafin.example/store/internal/disk/space"
 	"serafin.example/store/test/memnet"
 )
 
@@ -62,6 +64,8 @@ func (c *Cluster) ApplyFault(arguments ...string) error {
 			return err
 		}
 		return c.changeMachines(arguments[1], func(m *machine) error { return slowdowns[arguments[0]](m, delay) })
+	case len(arguments) == 3 && arguments[0] == "free-space":
+		return c.changeMachines(arguments[1], func(m *machine) error { return m.setFreeSpace(arguments[2]) })
 	case len(arguments) == 2 && arguments[0] == "stop":
 		return c.stopProcesses(arguments[1])
 	case len(arguments) == 2 && machineFaults[arguments[0]] != nil:
@@ -150,6 +154,15 @@ func (m *machine) setSyncDelay(delay time.Duration) error {
 	}
 	m.disk.extraSyncDuration.Store(int64(delay))
 	return nil
+}
+
+// setFreeSpace takes a percentage of the reserve.
+func (m *machine) setFreeSpace(percentage string) error {
+	percent, err := strconv.ParseUint(strings.TrimSuffix(percentage, "%"), 10, 16)
+	if err == nil {
+		m.disk.usedBytes.Store(diskSize - min(space.GetReserveBytes(diskSize)*percent/100, diskSize))
+	}
+	return err
 }
 
 func (m *machine) saveSnapshot() (err error) {

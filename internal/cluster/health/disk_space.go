@@ -2,9 +2,11 @@ package health
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/nodehealth"
 )
 
@@ -13,6 +15,17 @@ const spaceCheckInterval = 250 * time.Millisecond
 // WatchDiskSpace votes against this node while isDiskFull returns true, so that nodes with space lead its shards.
 func (m *Monitor) WatchDiskSpace(isDiskFull func() bool) {
 	m.voteWhile(nodehealth.ReasonDiskFull, isDiskFull)
+}
+
+// listFullNodes returns those of members that vote with nodehealth.ReasonDiskFull, sorted.
+func listFullNodes(members []ids.NodeID, ballots []ballot) (nodes []ids.NodeID) {
+	for _, each := range ballots {
+		if each.Vote.Reason == nodehealth.ReasonDiskFull && slices.Contains(members, each.Voter) {
+			nodes = append(nodes, each.Voter)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
 }
 
 // voteWhile votes against this node for reason while hasFault returns true.

@@ -139,6 +139,9 @@ func (e *exchange) publishVerdictsLocked() {
 	reasons := computeVerdicts(e.GetNodes(ids.SiteA), ballots)
 	maps.Copy(reasons, computeVerdicts(e.GetNodes(ids.SiteB), ballots))
 	e.Nodes.SetDegradedNodes(reasons)
+	for site := range ids.SiteWitness {
+		e.Nodes.SetFullNodes(site, listFullNodes(e.GetNodes(site), ballots))
+	}
 }
 
 // runIntervals has no timer while no node votes.

@@ -13,6 +13,9 @@ import (
 // ErrPeerGone is the error of a transfer to the peer site once Options.IsPeerSiteGone reports true.
 var ErrPeerGone = errors.New("peer site is gone")
 
+// ErrPeerFull is the error of a transfer that the peer site has refused for lack of space.
+var ErrPeerFull = errors.New("peer site has no space for the file")
+
 // errAbsent means that a file is certainly at neither site.
 var errAbsent = errors.New("file is at neither site")
 

@@ -77,7 +77,7 @@ func (p *PeerReplicator) fetchFromPeer(ctx context.Context, channel transport.Ch
 }
 
 // Push makes files that this site holds durable at the peer site, at live priority. A small file takes
-// one round trip. The error wraps ErrPeerGone if the peer site is gone.
+// one round trip. The error wraps ErrPeerGone if the peer site is gone, and ErrPeerFull if it lacks space.
 func (p *PeerReplicator) Push(ctx context.Context, files []ids.FileInfo) error {
 	if p.options.IsPeerSiteGone() {
 		return newUnavailableError(problem.ReasonPeerUnreachable, "the other site cannot be reached", ErrPeerGone)
@@ -86,7 +86,11 @@ func (p *PeerReplicator) Push(ctx context.Context, files []ids.FileInfo) error {
 		_, isFound := p.peerPins.getSize(file.Key, 0)
 		return isFound
 	})
-	return errors.Join(runFlights(ctx, files, p.startPush)...)
+	err := errors.Join(runFlights(ctx, files, p.startPush)...)
+	if isDiskFullError(err) {
+		return newUnavailableError(problem.ReasonDiskFull, "the other site has no space for a file", errors.Join(ErrPeerFull, err))
+	}
+	return err
 }
 
 func (p *PeerReplicator) startPush(file ids.FileInfo) *flight { return p.startPushFlight(file, true) }
@@ -111,7 +115,8 @@ func (p *PeerReplicator) startPushFlight(file ids.FileInfo, needsPermits bool) *
 // pushFile asks before it sends more than maxDirectPushBytes, since an earlier attempt or the backlog may have delivered the file.
 func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file ids.FileInfo, state *flight, needsPermits bool) error {
 	budget, cost := p.directPushBudget, max(file.Size, minWriteCost)
-	if !budget.TryAcquire(cost) {
+	// A full node refuses even a file that it holds.
+	if len(p.options.Health.GetFullNodes(partner.GetSite()).Nodes) > 0 || !budget.TryAcquire(cost) {
 		if isDurable, err := p.isDurableAtPeer(ctx, partner, file.Key); isDurable || err != nil {
 			return err
 		}

@@ -58,10 +58,14 @@ func (s *Store) HasSpaceMargin() bool {
 type SpaceLevel int32
 
 const (
-	// SpaceSufficient means that the whole reserve is free.
+	// SpaceSufficient means that the reserve and a further eighth of it are free.
 	SpaceSufficient SpaceLevel = iota
-	// SpaceInReserve means that the node takes no file, and no step from its own clients.
-	SpaceInReserve
+	// SpaceNearReserve means that the node reports its disk as full. It stores files until only the reserve is free,
+	// so those that are in flight during the report still fit.
+	SpaceNearReserve
+	// SpaceScarce means that under three quarters of the reserve are free. The node takes no step from its own clients,
+	// which leaves compaction the space for one pack.
+	SpaceScarce
 	// SpaceLow means that under half of the reserve is free. The shards that the node leads take no step from either site.
 	SpaceLow
 	// SpaceExhausted means that under a quarter is free. The node's shard replicas take nothing from their leaders.
@@ -101,8 +105,10 @@ func (s *Store) GetSpaceLevel() SpaceLevel {
 		return SpaceExhausted
 	case unchargedBytes < m.space.reserveBytes/2:
 		return SpaceLow
-	case m.space.availableBytes < m.space.reserveBytes:
-		return SpaceInReserve
+	case m.space.availableBytes < m.space.reserveBytes*3/4:
+		return SpaceScarce
+	case m.space.availableBytes < m.space.reserveBytes*9/8:
+		return SpaceNearReserve
 	default:
 		return SpaceSufficient
 	}

@@ -87,7 +87,7 @@ func TestRunningWritesCountAsUsedSpace(t *testing.T) {
 func TestSpaceLevelFollowsTheFreeSpace(t *testing.T) {
 	disk := &usageFS{FS: vfs.NewMem()}
 	s := openTestStore(t, disk, testDirectory, defaultLimits)
-	for index, availableBytes := range []uint64{space.MaxReserveBytes/4 - 1, space.MaxReserveBytes/2 - 1, space.MaxReserveBytes - 1, space.MaxReserveBytes} {
+	for index, availableBytes := range []uint64{space.MaxReserveBytes/4 - 1, space.MaxReserveBytes/2 - 1, space.MaxReserveBytes*3/4 - 1, space.MaxReserveBytes*9/8 - 1, space.MaxReserveBytes * 9 / 8} {
 		disk.availableBytes.Store(availableBytes)
 		time.Sleep(spaceLevelLifetime)
 		require.Equal(t, SpaceExhausted-SpaceLevel(index), s.GetSpaceLevel())
@@ -96,7 +96,7 @@ func TestSpaceLevelFollowsTheFreeSpace(t *testing.T) {
 
 func TestRecentCommandsCountAsUsedSpace(t *testing.T) {
 	disk := &usageFS{FS: vfs.NewMem()}
-	disk.availableBytes.Store(space.MaxReserveBytes)
+	disk.availableBytes.Store(space.MaxReserveBytes * 9 / 8)
 	s := openTestStore(t, disk, testDirectory, defaultLimits)
 	synctest.Test(t, func(t *testing.T) {
 		s.ChargeCommand(space.MaxReserveBytes / commandWriteFactor)

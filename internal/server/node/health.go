@@ -15,7 +15,7 @@ import (
 func (n *node) startHealthMonitor() {
 	n.health = nodehealth.New(n.process.Self, n.liveness)
 	n.healthMonitor = health.New(health.Options{Nodes: n.health, Transport: n.transport, Liveness: n.liveness, GetNodes: n.members.GetNodeIDs, IsDiskSlow: n.isDiskSlow.Load})
-	n.healthMonitor.WatchDiskSpace(n.newSpaceCheck(pack.SpaceInReserve))
+	n.healthMonitor.WatchDiskSpace(n.newSpaceCheck(pack.SpaceNearReserve))
 	n.cleanups = append(n.cleanups, n.healthMonitor.Close)
 }
 

@@ -7,6 +7,7 @@ import (
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/flow/admission"
@@ -42,9 +43,10 @@ type Options struct {
 	Admission    *admission.Controller
 	// HasUnmergedReplicas reports whether this node's quarantine may hold steps that the live shards lack.
 	HasUnmergedReplicas func() bool
-	// IsDiskFull reports whether this node's free space is within its reserve. It is called for every write.
-	IsDiskFull func() bool
-	Witness    *witness.Client
+	// IsDiskFull and IsSpaceScarce report whether this node has reached pack.SpaceNearReserve and pack.SpaceScarce.
+	IsDiskFull, IsSpaceScarce func() bool
+	GetFullNodes              func(ids.Site) nodehealth.FullNodes
+	Witness                   *witness.Client
 }
 
 // Coordinator combines the services that make up storeapi.Store. All are safe for concurrent use.
@@ -64,7 +66,7 @@ func New(options Options) *Coordinator {
 	view, scheduler := &siteView{options, options.Transport.GetSelf().GetSite()}, &bulkScheduler{limiter: options.Admission.BulkRows}
 	shards, status := &shardClient{view, scheduler.recordSigners}, newStatusAggregator(view)
 	records := newFileRecords(shards, status)
-	envelopes := &EnvelopeService{shardClient: shards, peerSpace: &peerSpaceGuard{status: status}, references: newReferenceBatcher(records.findClusterReferences)}
+	envelopes := &EnvelopeService{shardClient: shards, references: newReferenceBatcher(records.findClusterReferences)}
 	c := &Coordinator{
 		EnvelopeService: envelopes,
 		Service: query.NewService(query.Options{

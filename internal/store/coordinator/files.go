@@ -18,16 +18,17 @@ import (
 )
 
 // uploadFile takes the zero target for a file that arrives without a step.
-func (s *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (*blob.Upload, error) {
-	if err := cmp.Or(s.checkNotFencedOrIsolated(), s.peerSpace.checkPeerSpace()); err != nil {
-		return nil, err
+func (s *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (guardedUpload, error) {
+	if err := cmp.Or(s.checkNotFencedOrIsolated(), s.checkPeerSpace()); err != nil {
+		return guardedUpload{}, err
 	}
 	defer timing.StartSpan(ctx).EndSpan(timing.StageLocalCopies, 0)
 	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body, IgnoresIsNew: target.Request != nil}
 	if target.Request != nil {
 		request.OnSent = func(file ids.FileInfo) { s.announceFile(target, file) }
 	}
-	return s.options.Files.Uploader.Upload(ctx, request)
+	upload, err := s.options.Files.Uploader.Upload(ctx, request)
+	return guardedUpload{upload, s.siteView}, err
 }
 
 // minAnnouncedSize is the file size from which an announcement adds little to the CPU time of an action.
@@ -54,7 +55,6 @@ func (s *EnvelopeService) PutFile(ctx context.Context, tenant ids.Tenant, conten
 	receipt := storeapi.FileReceipt{FileInfo: upload.FileInfo, IsNew: upload.IsNew, Durability: storeapi.TwoSite}
 	for {
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
-			s.peerSpace.recordResult(err)
 			return receipt, convertLateRefusal(err)
 		}
 		err := s.recordUpload(ctx, upload.FileInfo, upload.IsNew)
@@ -89,7 +89,7 @@ func (s *EnvelopeService) recordUpload(ctx context.Context, file ids.FileInfo, i
 // stagedTransfer is the Transfer of a storeapi.StagedFile.
 type stagedTransfer struct {
 	envelopes *EnvelopeService
-	upload    *blob.Upload
+	upload    guardedUpload
 	// isUnsent is the result of waitBeforeStep.
 	isUnsent bool
 }

@@ -1,79 +1,84 @@
 package coordinator
 
+// A step whose file the peer site cannot store would block its shard's log at the gate. While that site may refuse
+// files, each file therefore crosses before its step. See journal/full-site.md.
+
 import (
 	"context"
 	"errors"
-	"slices"
-	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/internal/domain/placement"
+	"serafin.example/store/internal/base/timing"
+	"serafin.example/store/internal/files/blob"
 )
 
-const (
-	// Files are refused for at most peerSpaceRefusalTime after a write has timed out, so only writes that fail anyway keep a refusal in force.
-	peerSpaceRefusalTime = 30 * time.Second
-	// The peer site is asked this often during a refusal, and once per peerSpaceRefusalTime otherwise.
-	peerSpaceQueryInterval = time.Second
-)
+const peerSpaceRetryDelay = 100 * time.Millisecond
 
-// peerSpaceGuard turns the timeouts that a full peer site causes, if it cannot fence itself, into immediate refusals.
-type peerSpaceGuard struct {
-	status *StatusAggregator
-
-	mutex                         sync.Mutex
-	fullNodes                     []ids.NodeID
-	refusalEndTime, nextQueryTime time.Time
-}
-
-// recordResult takes the result of a write that has waited for the peer site.
-func (g *peerSpaceGuard) recordResult(err error) {
-	if failure, ok := errors.AsType[*problem.Error](err); !errors.Is(err, context.DeadlineExceeded) && (!ok || failure.Reason != problem.ReasonTimeout) {
-		return
+func (v *siteView) getPeerSpace() peerSpace {
+	full := v.options.GetFullNodes(v.site.GetPeer())
+	if len(full.Nodes) == 0 || v.options.Liveness.IsPeerSiteGone() {
+		return peerSpace{}
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.refusalEndTime = time.Now().Add(peerSpaceRefusalTime)
-	g.startQueryIfDue()
+	return judgePeerSpace(v.options.GetPeerNodes(), full.Nodes, v.options.Liveness.IsUp, time.Since(full.ChangeTime))
 }
 
-// checkPeerSpace does not block.
-func (g *peerSpaceGuard) checkPeerSpace() error {
-	isPeerGone := g.status.options.Liveness.IsPeerSiteGone()
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.fullNodes == nil || isPeerGone || time.Now().After(g.refusalEndTime) {
-		g.fullNodes = nil
+// checkPeerSpace refuses a new file before it takes space at this site.
+func (v *siteView) checkPeerSpace() error {
+	if space := v.getPeerSpace(); space.refusesAllFiles && space.isRefusalFinal(0) {
+		return v.newPeerFullError(space)
+	}
+	return nil
+}
+
+func (v *siteView) newPeerFullError(space peerSpace) error {
+	if !space.mayRefuseFiles {
+		return problem.Unavailablef(problem.ReasonDiskFull, "site %s cannot store the file, because too few of its disks have enough free space", v.site.GetPeer())
+	}
+	return problem.Unavailablef(problem.ReasonDiskFull, "site %s cannot store the file, because the disks of %v are full", v.site.GetPeer(), space.fullNodes)
+}
+
+// repeatRefusedTransfer repeats transfer while it fails with blob.ErrPeerFull and the peer site may be about to fence itself.
+func (v *siteView) repeatRefusedTransfer(ctx context.Context, transfer func(context.Context) error) error {
+	err := transfer(ctx)
+	for refusalTime := time.Now(); errors.Is(err, blob.ErrPeerFull); err = transfer(ctx) {
+		if space := v.getPeerSpace(); space.isRefusalFinal(time.Since(refusalTime)) && !v.options.Liveness.IsPeerSiteGone() {
+			return v.newPeerFullError(space)
+		}
+		if err := clock.Sleep(ctx, peerSpaceRetryDelay); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// guardedUpload is a blob.Upload that takes the space of the peer site into account.
+type guardedUpload struct {
+	*blob.Upload
+	view *siteView
+}
+
+func (u guardedUpload) MayBeRefused() bool { return u.view.getPeerSpace().mayRefuseFiles }
+
+func (u guardedUpload) WaitForPeer(ctx context.Context) error {
+	return u.view.repeatRefusedTransfer(ctx, u.Upload.WaitForPeer)
+}
+
+// pushRefusableFiles takes the files that a request names by hash. A refused upload may have left one only at this site.
+func (v *siteView) pushRefusableFiles(ctx context.Context, keys []ids.FileKey, sizes []int64) error {
+	if !v.getPeerSpace().mayRefuseFiles {
 		return nil
 	}
-	g.startQueryIfDue()
-	return problem.Unavailablef(problem.ReasonDiskFull, "site %s cannot store the file, because the disks of %v are full", g.status.site.GetPeer(), g.fullNodes)
-}
-
-// startQueryIfDue requires g.mutex.
-func (g *peerSpaceGuard) startQueryIfDue() {
-	if time.Now().Before(g.nextQueryTime) {
-		return
+	defer timing.StartSpan(ctx).EndSpan(timing.StagePeerCopies, 0)
+	files := make([]ids.FileInfo, len(keys))
+	for index, key := range keys {
+		files[index] = ids.FileInfo{Key: key, Size: sizes[index]}
 	}
-	g.nextQueryTime = time.Now().Add(peerSpaceRefusalTime)
-	go func() {
-		fullNodes := listBlockingFullNodes(g.status.fetchPeerSummary())
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		if g.fullNodes = fullNodes; fullNodes != nil {
-			g.nextQueryTime = time.Now().Add(peerSpaceQueryInterval)
-		}
-	}()
-}
-
-// listBlockingFullNodes returns nil if a write quorum of the nodes of site has space. site may be nil.
-func listBlockingFullNodes(site *Summary) (fullNodes []ids.NodeID) {
-	if len(site.GetLiveNodes())-len(site.GetFullNodes()) < placement.FileWriteQuorum {
-		for _, node := range slices.Sorted(slices.Values(site.GetFullNodes())) {
-			fullNodes = append(fullNodes, ids.NodeID(node))
-		}
+	err := v.repeatRefusedTransfer(ctx, func(ctx context.Context) error { return v.options.Files.Peer.Push(ctx, files) })
+	if errors.Is(err, blob.ErrPeerGone) {
+		return nil
 	}
-	return fullNodes
+	return err
 }

@@ -12,9 +12,10 @@ import (
 	"serafin.example/store/internal/records/shard"
 )
 
-// peerTransfer is the part of blob.Upload that concerns the peer site.
+// peerTransfer is the part of guardedUpload that concerns the peer site.
 type peerTransfer interface {
 	CanOverlapStep() bool
+	MayBeRefused() bool
 	WaitForPeer(context.Context) error
 	WaitUntilNearlyAtPeer(context.Context) error
 	Abandon()
@@ -32,7 +33,7 @@ func waitForPeerCopy(ctx context.Context, upload peerTransfer) error {
 // waitBeforeStep returns when a step may reference upload, of which byteCount bytes cross the link. It abandons upload if it fails.
 // isUnsent means that upload must still cross before its step if the peer site returns.
 func waitBeforeStep(ctx context.Context, upload peerTransfer, byteCount int64) (isUnsent bool, err error) {
-	if byteCount > shard.MaxGatedSize && !upload.CanOverlapStep() {
+	if byteCount > shard.MaxGatedSize && !upload.CanOverlapStep() || upload.MayBeRefused() {
 		defer timing.StartSpan(ctx).EndSpan(timing.StagePeerCopies, 0)
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
 			return false, err

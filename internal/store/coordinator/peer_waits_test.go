@@ -17,6 +17,7 @@ type fakeTransfer struct {
 }
 
 func (*fakeTransfer) CanOverlapStep() bool                          { return false }
+func (*fakeTransfer) MayBeRefused() bool                            { return false }
 func (f *fakeTransfer) WaitForPeer(context.Context) error           { return f.waitError }
 func (f *fakeTransfer) WaitUntilNearlyAtPeer(context.Context) error { return f.waitError }
 func (f *fakeTransfer) Abandon()                                    { f.isAbandoned = true }

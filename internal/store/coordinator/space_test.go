@@ -11,7 +11,7 @@ import (
 )
 
 func TestFullDiskRefusesSteps(t *testing.T) {
-	c := &shardClient{siteView: &siteView{options: Options{IsDiskFull: func() bool { return true }}}}
+	c := &shardClient{siteView: &siteView{options: Options{IsSpaceScarce: func() bool { return true }}}}
 	_, err := c.submitOperation(t.Context(), 0, &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_WRITE})
 	refusal, isRefused := errors.AsType[*problem.Error](err)
 	require.True(t, isRefused)
