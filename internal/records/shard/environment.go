@@ -76,6 +76,8 @@ type Files interface {
 	HasDoubtfulFiles() bool
 	// PushFiles makes files of this site durable at the peer.
 	PushFiles(files []ids.FileInfo, done func(error))
+	// FindConfirmedUploads calls onFound only if this site knows that the peer has just confirmed an upload of each of files.
+	FindConfirmedUploads(files []ids.FileInfo, onFound func())
 	// DrainFiles is EnsureFiles at backlog priority.
 	DrainFiles(files []ids.FileInfo, done func([]storeapi.DrainFailure))
 	// FindAbsentFiles returns the files that no running node of this site has. It fails if a write quorum has not answered.

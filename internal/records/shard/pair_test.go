@@ -173,6 +173,8 @@ func (g *instantGroup) PushFiles(files []ids.FileInfo, done func(error)) {
 	g.EnsureFiles(files, false, done)
 }
 
+func (*instantGroup) FindConfirmedUploads([]ids.FileInfo, func()) {}
+
 func (g *instantGroup) PinFiles(files []ids.FileInfo, done func(error)) {
 	g.EnsureFiles(files, false, done)
 }

@@ -59,10 +59,23 @@ func (e *operationEvaluator) transferFilesBeforeAppend(o *operation, target *his
 		e.environment.PushFiles(owed, done)
 	}
 	if len(referenced) > 0 {
-		// The peer probably has these files, and fetches only those that it lacks.
-		e.peer.callPeer(&Call{Express: &Express{Files: newFileReferences(referenced, false)}}, func(_ *Reply, err error) { done(err) })
+		e.confirmReferences(referenced, done)
 	}
 	return false
+}
+
+// confirmReferences calls done with the first answer, which comes from this site if files are recent uploads.
+func (e *operationEvaluator) confirmReferences(files []ids.FileInfo, done func(error)) {
+	isFinished := false
+	finish := func(err error) {
+		if !isFinished && !e.isStopped {
+			isFinished = true
+			done(err)
+		}
+	}
+	e.environment.FindConfirmedUploads(files, func() { finish(nil) })
+	// The peer probably has these files, and fetches only those that it lacks.
+	e.peer.callPeer(&Call{Express: &Express{Files: newFileReferences(files, false), FetchesImmediately: true}}, func(_ *Reply, err error) { finish(err) })
 }
 
 // findReferencesToConfirm returns the files that the request has not sent to the peer, if they are large or may be owed.

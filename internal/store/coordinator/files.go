@@ -55,6 +55,9 @@ func (s *EnvelopeService) PutFile(ctx context.Context, tenant ids.Tenant, conten
 	receipt := storeapi.FileReceipt{FileInfo: upload.FileInfo, IsNew: upload.IsNew, Durability: storeapi.TwoSite}
 	for {
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
+			if err == nil {
+				s.options.Shards.Uploads.RecordUpload(upload.Key)
+			}
 			return receipt, convertLateRefusal(err)
 		}
 		err := s.recordUpload(ctx, upload.FileInfo, upload.IsNew)

@@ -52,6 +52,7 @@ type Options struct {
 // Host serves the shard replicas of one node.
 type Host struct {
 	Announcer *FileAnnouncer
+	Uploads   *UploadRegistry
 
 	options  Options
 	router   *router
@@ -69,6 +70,7 @@ func New(ctx context.Context, options Options) *Host {
 	h := &Host{options: options, ctx: ctx}
 	h.router = newRouter(h)
 	h.Announcer = newFileAnnouncer(h.router)
+	h.Uploads = newUploadRegistry(h.router)
 	h.activity.onActivation, h.options.Replica.IsNodeActive = h.NotifyChange, h.activity.isActive
 	h.options.Replica.IsSpaceLow, h.options.Replica.IsWitnessResponsive = options.IsSpaceLow, options.IsWitnessResponsive
 	h.options.Replica.IsRecentlyFenced = func() bool { return options.Transport.WasIsolatedWithin(verdictRenewalTimeout) }
@@ -80,6 +82,7 @@ func New(ctx context.Context, options Options) *Host {
 	options.Liveness.Subscribe(func() {
 		if isGone := options.Liveness.IsPeerSiteGone(); wasPeerGone.Swap(isGone) && !isGone {
 			options.Recovery.Declaration.observePeerSite()
+			h.Uploads.removeAllKeys()
 		}
 		h.router.checkCalls()
 		h.NotifyChange()

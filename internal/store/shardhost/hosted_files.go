@@ -26,3 +26,7 @@ func (r *hostedReplica) PrefetchPins(files []ids.FileInfo) {
 func (r *hostedReplica) PinFiles(files []ids.FileInfo, done func(error)) {
 	r.host.options.Files.Resolver.PinFiles(files, func(err error) { r.runTask(func() { done(err) }) })
 }
+
+func (r *hostedReplica) FindConfirmedUploads(files []ids.FileInfo, onFound func()) {
+	r.host.Uploads.findUploads(files, func() { r.runTask(onFound) })
+}

@@ -290,6 +290,8 @@ func (p *process) PushFiles(files []ids.FileInfo, done func(error)) {
 	p.site.getPeer().files.fetchFiles(files, 0, func(failed []ids.FileInfo) { p.postTask(func() { done(newFileError(failed)) }) })
 }
 
+func (*process) FindConfirmedUploads([]ids.FileInfo, func()) {}
+
 func (p *process) DrainFiles(files []ids.FileInfo, done func([]storeapi.DrainFailure)) {
 	store, epoch := p.site.files, p.pinEpoch
 	p.schedule(p.drawDuration(time.Millisecond, p.profile.maxDrainDelay), func() {
