@@ -68,3 +68,20 @@ func TestSeedingResumesAfterTheRebuiltSiteRestarts(t *testing.T) {
 		s.CheckHistory()
 	}, withOneShard)
 }
+
+func TestSeedingResumesAfterTheSendingLeaderFails(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		countRestarts := startSlowRebuild(t, s)
+		time.Sleep(2 * time.Second) // some of the pages
+		s.CreateBacklog("a", 20, 64)
+		require.Equal(t, 1, countLogLines(t, s, "a1#1      level=INFO msg=\"shard transition\" shard=0 marker=MARKER_KIND_RESYNC"), "a1 must lead, and the seeding must be unfinished")
+		s.InjectFaults("kill a1")
+		s.CreateBacklog("a", 20, 64)
+		s.InjectFaults("resume b", "start a1")
+		s.WaitForState("b", client.StateInSync)
+		require.Zero(t, countRestarts())
+		s.InjectFaults("kill a")
+		s.AuditSite("b")
+		s.CheckHistory()
+	}, withOneShard)
+}

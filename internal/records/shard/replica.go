@@ -33,12 +33,10 @@ func NewReplica(options Options, environment Environment) (*Replica, error) {
 
 // Apply applies a committed command. The caller commits batch before it calls any other method.
 func (r *Replica) Apply(batch Batch, encoded []byte) {
+	r.machine.seedSnapshot.captureRows(r.environment)
 	if r.proposer == nil {
 		r.machine.applyEncoded(batch, encoded)
 		return
-	}
-	if r.leader != nil {
-		r.leader.source.captureSnapshot(r.environment)
 	}
 	result := r.proposer.applyNext(r.machine, batch)
 	if r.leader != nil {
@@ -114,6 +112,9 @@ func (r *Replica) updateRoles() {
 // Flush does the work that the preceding events made possible, batching it. It must follow every run of
 // calls of Apply before any other event, and every run of other events.
 func (r *Replica) Flush() {
+	if r.leader == nil {
+		r.flushSeedSnapshot()
+	}
 	if r.proposer == nil {
 		return
 	}

@@ -104,7 +104,7 @@ func TestSeedingKeepsItsCursorAndSnapshotWhileAPageIsLate(t *testing.T) {
 	s.flushWork()
 	require.Len(t, group.calls, 1)
 	source := newSitePair(t).groups[ids.SiteA].replicas[0].leader.source
-	source.seedID = attempt.id
+	source.machine.seedSnapshot.id = attempt.id
 	source.handleSeedRequest(group.calls[0].SeedRequest, func(reply *Reply) { require.True(t, reply.IsRefused) })
-	require.Equal(t, source.now.Add(seedIdleTimeout), source.expiry)
+	require.Equal(t, source.now.Add(seedIdleTimeout), source.machine.seedSnapshot.expiry)
 }

@@ -45,6 +45,9 @@ type hostedReplica struct {
 func (r *hostedReplica) runTask(task func()) { r.group.Do(task) }
 
 func (r *hostedReplica) Restore() {
+	if r.replica != nil {
+		r.replica.Close()
+	}
 	options := r.host.options.Replica
 	options.Shard, options.RequestFlush = r.shard, r.requestFlush
 	replica, err := shard.NewReplica(options, r)
@@ -78,6 +81,7 @@ func (r *hostedReplica) Flush() {
 
 func (r *hostedReplica) Close() {
 	r.SetLeader(false)
+	r.replica.Close()
 	if r.timer != nil {
 		r.timer.Stop()
 	}
