@@ -25,7 +25,19 @@ The models do not cover resumption; the simulation runs it.
 
 **The audit does not replace the comparison.** It sees only referenced files, and a pass reads every index, whereas equal summaries prove a group complete in one round trip.
 
-**Not done.** A seeding still starts over if the sending leader changes, because only that replica holds the snapshot.
+### A change of the sending leader
+
+Only the leader held the snapshot, so its failure restarted the seeding. Now every replica takes one when it applies the `Reseed`; their rows are equal there.
+The question was when a follower may release it, since a snapshot keeps all of a node's overwritten records on disk.
+
+| Option | Result |
+| --- | --- |
+| A fixed timeout | Rejected on paper: a seeding takes seconds or hours |
+| When the replicated state shows the peer's confirmation | Rejected on paper: it never does if the rebuilt site dies |
+| **A timeout of 10 min, which the leader renews through the log once a minute, and ends when the peer reports (chosen)** | One command per minute that writes nothing |
+
+A replica that may be an old copy serves no page, although a replay gives it the snapshot. `TestSeedingResumesAfterTheSendingLeaderFails` kills the leader between creates, and audits the rebuilt site alone.
+A seeding still starts over if the new leader has restarted or joined since the `Reseed`, which includes the return of the leadership to a restarted node.
 
 ## Measurements
 
@@ -41,7 +53,7 @@ The models do not cover resumption; the simulation runs it.
 No action failed in any run, so this machine did not reproduce the outage. At the first size the seeding ends before the comparison starts. At the second the release owes every file twice.
 The host delayed its first and third run there. The changes were not measured one by one.
 
-**The target of 1.3 times the healthy p99 is missed: it is 1.5 to 1.7.** During the seeding the p99 is 47 to 58 ms. It is 130 to 260 ms in the 5 s in which the shards attach, which was not examined, and about 110 ms while files are owed.
+**That missed the target of 1.3 times the healthy p99: it was 1.5 to 1.7.** During the seeding the p99 is 47 to 58 ms. It is 130 to 260 ms in the 5 s in which the shards attach, which was not examined, and about 110 ms while files are owed.
 Then an action that names an earlier upload first asks the peer to hold it, so upload and action take three round trips instead of two.
 
 | Attempt to save that round trip | Result |
@@ -50,6 +62,32 @@ Then an action that names an earlier upload first asks the peer to hold it, so u
 | The leader asks a local replica for the upload's age, and leaves small uploads since the peer's return to the gate | In virtual time the create took one round trip in 10 of 11 runs. Dropped: a recent upload that cannot cross would block the shard's log, which `TestFileThatCannotCrossDelaysOnlyItsEnvelope` forbids |
 
 A sound version needs the replicas to learn that the peer has confirmed an upload.
+
+## The waits before an append
+
+I expected the pacing to be the bottleneck. `Server-Timing` showed that it is not: local copies, commit and gate were as fast as in health. All added time was in `confirmation`, in whole round trips.
+A throwaway build that traced each slow operation placed it before the append.
+
+| Cause | Change | Its gain alone, in virtual time |
+| --- | --- | --- |
+| A step asked the peer for an upload that the peer had just confirmed | The API node records the confirmation on one node of the file's group. The leader asks that node and the peer at once, and takes the first answer | 2 round trips to 1. Also in health, for a file over 1 MiB |
+| Asked for a shared document that it owed, the peer waited 150 ms for a transfer that nobody had started. This was the unexamined peak at the attach | The question says that the files are not in flight | 9 round trips to 4 for 1.5 MiB |
+
+Wrong guess: that a request with only files never has them in flight. The check for a signature has the same form, and can overtake the previous step's file. So the hint is a field.
+
+`scripts/measure-rebuild ./serafin 100000 50000 300 15` on an idle 32-core machine, with a healthy period of 3 s, in three alternating runs. No action failed. In ms:
+
+| | Before | With both |
+| --- | --- | --- |
+| Healthy p99 | 67, 68, 68 | 68, 68, 69 |
+| p99 of the 15 s | 111, 111, 109 | 81, 82, 80 |
+| Of its first 5 s | 142, 129, 112 | 102, 107, 103 |
+| Of the next 5 s | 112, 113, 112 | 78, 82, 82 |
+| p99 of creates | 267, 266, 266 | 110, 109, 112 |
+| Time to `in_sync` | 9, 8, 10 s | 8, 8, 8 s |
+
+That is 1.2 times healthy while files are owed, but still 1.5 times in the 5 s in which the shards attach. Then every open envelope and shared document has a file that must cross before its next step, once.
+For the same reason views and signatures by themselves have a p99 of 70 ms against 38.
 
 ## One background budget
 

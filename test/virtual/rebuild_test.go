@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -21,10 +22,23 @@ const rebuiltEnvelopeCount = 3000
 
 func withOneShard(options *testcluster.Options) { options.ShardCount = 1 }
 
-func countLogLines(t *testing.T, s *scenario.Scenario, text string) int {
+func readClusterLog(t *testing.T, s *scenario.Scenario) string {
 	log, err := os.ReadFile(filepath.Join(s.Directory, "logs", "cluster.log"))
 	require.NoError(t, err)
-	return strings.Count(string(log), text)
+	return string(log)
+}
+
+func countLogLines(t *testing.T, s *scenario.Scenario, text string) int {
+	return strings.Count(readClusterLog(t, s), text)
+}
+
+// findDetachedLeader returns the node of site a that has logged the last transition, which must have left the shard detached.
+func findDetachedLeader(t *testing.T, s *scenario.Scenario) string {
+	transitions := regexp.MustCompile(`(a\d)#.*"shard transition".* is_detached=(\w+)`).FindAllStringSubmatch(readClusterLog(t, s), -1)
+	require.NotEmpty(t, transitions)
+	last := transitions[len(transitions)-1]
+	require.Equal(t, "true", last[2])
+	return last[1]
 }
 
 // startSlowRebuild returns once site b, on empty disks, has begun its seeding. countRestarts counts later beginnings.
@@ -74,10 +88,10 @@ func TestSeedingResumesAfterTheSendingLeaderFails(t *testing.T) {
 		countRestarts := startSlowRebuild(t, s)
 		time.Sleep(2 * time.Second) // some of the pages
 		s.CreateBacklog("a", 20, 64)
-		require.Equal(t, 1, countLogLines(t, s, "a1#1      level=INFO msg=\"shard transition\" shard=0 marker=MARKER_KIND_RESYNC"), "a1 must lead, and the seeding must be unfinished")
-		s.InjectFaults("kill a1")
+		leader := findDetachedLeader(t, s)
+		s.InjectFaults("kill " + leader)
 		s.CreateBacklog("a", 20, 64)
-		s.InjectFaults("resume b", "start a1")
+		s.InjectFaults("resume b", "start "+leader)
 		s.WaitForState("b", client.StateInSync)
 		require.Zero(t, countRestarts())
 		s.InjectFaults("kill a")
