@@ -23,7 +23,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bugs/late-verdict.md) |
 | K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites`, `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` | [stop-leaves-writes-ambiguous](bugs/stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bugs/snapshots-block-writes.md) |
 | RD1 | open | | [review-of-doubt](review-of-doubt.md#what-remains) |
-| K45b | open | | The rest of K45: two copies from before a delete, one of them on a restored disk. [copy-origins](copy-origins.md) |
 | U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer` | [return-stalls-signing](bugs/return-stalls-signing.md), [needless-fork](bugs/needless-fork.md), [false-cold-start](bugs/false-cold-start.md), [all-clocks-stopped](bugs/all-clocks-stopped.md) |
 | HT3 | open | `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` | [uncommitted-tail-is-merged](bugs/uncommitted-tail-is-merged.md) |
 | EE3 | open | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` | [refuting-voter-is-not-counted](bugs/refuting-voter-is-not-counted.md) |
@@ -52,6 +51,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | VT1 | fixed | `TestNoSiteCommitsStepWhileItsFileIsHeldBack` | [failed-segment-counts-as-progress](bugs/failed-segment-counts-as-progress.md) |
 | VT2 | fixed | `TestSiteRecoversIfLastMachineBootsDuringColdStart`, `TestSummaryOfALargeGroup` | [stale-answer-repeats-cold-start](bugs/stale-answer-repeats-cold-start.md) |
 | K15 | assumption | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestSignatureVerifiesTheFilesAtBothSites` | [damaged-file-answers](bugs/damaged-file-answers.md) |
+| K45b | fixed | `TestRestoredDisksDoNotReviveAPurgedFile`, `TestRecentUploadOnARestoredDiskIsNotRuledOut` | [restore-watermark](restore-watermark.md) |
 | K45 | fixed | `TestPurgedFileStaysUnknownAfterTheDeletingNodesLoseTheirFiles`, `TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk`, `TestNodeThatMissedADeleteDoesNotServeTheFile` | [missed-delete](bugs/missed-delete.md), [copy-origins](copy-origins.md) |
 | RD2 | fixed | `TestDoubtOfRestoredMachinesOutlastsLaterFaults` | [review-of-doubt](review-of-doubt.md) |
 | RD3 | fixed | `TestDoubtCoversThePeerGrantForADetachOfAnUnconfirmedRun` | [review-of-doubt](review-of-doubt.md) |

@@ -53,7 +53,6 @@ A purged file now answers 503 where the release answered 404, for at most one gr
 
 ## What remains
 
-Two confirmed copies from before the delete prove the file. Cleanup leaves at most one, so the second needs a restored disk (K45b). To distrust all copies of a restored disk would
-take a stored watermark, and a pass that confirms each of its files again. The release had this limit too.
+Two confirmed copies from before the delete prove the file. Cleanup leaves at most one, so the second needs a restored disk (K45b). A [watermark](restore-watermark.md) now covers that.
 
 During a rolling upgrade, a round that `04f48ff` leads can still delete without a node, and copies that tombstones hid at the upgrade count as uploads until cleanup deletes them.

@@ -36,7 +36,11 @@ func (r *LocalReplica) describeLocalCopy(key ids.FileKey, now time.Time) answer 
 	if info.UploadTime.After(r.startTime) {
 		maxAge -= r.totalDowntime
 	}
-	return copyDescription{info.Origin, getGraceState(packs.GetTime().Sub(info.UploadTime), maxAge, r.options.GracePeriod)}.encodeAnswer()
+	grace := getGraceState(packs.GetTime().Sub(info.UploadTime), maxAge, r.options.GracePeriod)
+	if info.IsRestoredUpload && grace == graceRunning {
+		info.Origin = pack.OriginUpload // Cleanup cannot have deleted it since the backup.
+	}
+	return copyDescription{info.Origin, grace}.encodeAnswer()
 }
 
 // collectEvidence asks the members of each file's group and, unless they prove that it exists, the nodes with misplaced files.

@@ -43,7 +43,8 @@ func (r *Repairer) handOffGroups(ctx context.Context) (hasWork bool) {
 			previous = handoff{replicas: replicas}
 		}
 		isWaiting := len(previous.files) > 0 && time.Since(previous.confirmationTime) < evictionDelay
-		if !isWaiting && !slices.ContainsFunc(replicas, r.links.IsSuspect) {
+		// A copy that may be restored cannot pass on its proof of an upload.
+		if !isWaiting && !r.options.Packs.IsRestoreSuspected() && !slices.ContainsFunc(replicas, r.links.IsSuspect) {
 			groups, handoffs = append(groups, group), append(handoffs, previous)
 		}
 	}

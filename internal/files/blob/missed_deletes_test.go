@@ -350,3 +350,17 @@ func TestUploadOfARevivedFileDuringAMoveExists(t *testing.T) {
 	c.advanceMove()
 	c.requireDeleted(file, false)
 }
+
+// The other nodes have compared their files with an empty disk of the holder, and so look as if they had deleted the upload.
+func TestRecentUploadOnARestoredDiskIsNotRuledOut(t *testing.T) {
+	t.Parallel()
+	c, file, holder := startAfterDelete(t)
+	c.killWithAgedCopy(holder, file, 0, pack.OriginUpload)
+	packs, err := pack.Open(pack.Options{Directory: filepath.Join(c.getDirectory(holder), "files")})
+	require.NoError(t, err)
+	require.NoError(t, packs.MarkRestored())
+	require.NoError(t, packs.Close())
+	c.startNode(holder)
+	c.waitForReplicas(ids.SiteA, file)
+	c.requireDeleted(file, false)
+}

@@ -49,10 +49,13 @@ func (s *peerCandidateSet) takeKeys(queuedBefore time.Time, limit int) (keys []i
 	return keys, false
 }
 
-// ListCandidates is pack.Store.ListCandidates, followed by the files of peerCandidateSet that are past their grace period.
+// ListCandidates is pack.Store.ListCandidates, followed by restored copies, and by the files of peerCandidateSet that are past their grace period.
 // It lists each of those once. If the round does not delete the file, the next comparison finds it again.
 func (r *LocalReplica) ListCandidates(queuedBefore time.Time, limit int) (pack.CandidatePage, error) {
 	page, err := r.options.Packs.ListCandidates(queuedBefore, limit)
+	if err == nil && !page.HasMore && r.hasOrigins() {
+		err = r.options.Packs.AddRestoredCandidates(&page, queuedBefore, limit-len(page.Keys))
+	}
 	if err != nil || page.HasMore {
 		return page, err
 	}

@@ -115,11 +115,18 @@ func (s *Store) findHeader(start location) (found *header, foundOffset int64, er
 
 // AdvanceCandidates removes the candidates before cursor from the queue. A crash may bring them back.
 func (s *Store) AdvanceCandidates(cursor []byte) error {
-	if len(cursor) != locationLength {
-		return fmt.Errorf("candidate cursor has %d bytes, expected %d", len(cursor), locationLength)
+	if len(cursor) != locationLength && len(cursor) != locationLength+watermarkLength {
+		return fmt.Errorf("candidate cursor has %d bytes, expected %d or %d", len(cursor), locationLength, locationLength+watermarkLength)
 	}
 	s.index.progress.advanceCleanupCursor(parseLocation(cursor))
-	return nil
+	if len(cursor) == locationLength {
+		return nil
+	}
+	next, err := parseWatermark(cursor[locationLength:])
+	if err != nil {
+		return err
+	}
+	return s.advanceWatermark(next)
 }
 
 // AddCandidates durably appends keys to the queue, whether or not their files are held.
@@ -131,12 +138,13 @@ func (s *Store) AddCandidates(keys []ids.FileKey, queueTime time.Time) error {
 	return s.runTask(func(c *committer) error { return c.appendRecords(records, func(*logRecord) error { return nil }) })
 }
 
-// ConfirmFiles durably gives the unconfirmed copies of keys OriginConfirmed. It changes no upload time, and queues no candidate.
+// ConfirmFiles durably gives the unconfirmed copies of keys OriginConfirmed. It queues no candidate, and raises
+// an upload time only to just after the restore watermark.
 func (s *Store) ConfirmFiles(keys []ids.FileKey) error {
 	requests := make([]*request, len(keys))
 	for index, key := range keys {
 		requests[index] = new(request)
-		requests[index].header = header{kind: kindRenewal, key: key, origin: OriginConfirmed, isExamined: true}
+		requests[index].header = header{kind: kindRenewal, key: key, uploadUnixMicro: s.restore.saved.Load().unixMicro + 1, origin: OriginConfirmed, isExamined: true}
 	}
 	return s.commitAndWait(requests...)
 }

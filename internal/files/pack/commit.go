@@ -119,7 +119,7 @@ func (c *committer) planUpload(r *request) {
 	if isInBatch {
 		merged = mergeProvenance(accepted, merged)
 	} else if r.previous.isPresent() {
-		merged = mergeProvenance(r.previous.getProvenance(), merged)
+		merged = mergeProvenance(c.store.applyWatermark(r.previous).getProvenance(), merged)
 	}
 	r.uploadUnixMicro, r.origin, c.uploads[r.key] = merged.uploadUnixMicro, merged.origin, merged
 	c.accepted = append(c.accepted, r)

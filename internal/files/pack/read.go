@@ -37,7 +37,7 @@ func (s *Store) VerifyForRequest(key ids.FileKey, startTime time.Time) (Info, er
 	if err != nil {
 		return Info{}, err
 	}
-	return e.getInfo(), nil
+	return s.describeEntry(e), nil
 }
 
 // ReadChunk returns the checked bytes of one chunk, which the caller may release. An empty file has one empty chunk.
@@ -53,7 +53,7 @@ func (s *Store) ReadChunk(key ids.FileKey, chunkIndex int) (iobuffer.Shared, Inf
 	if err != nil {
 		return iobuffer.Shared{}, Info{}, err
 	}
-	return result, e.getInfo(), nil
+	return result, s.describeEntry(e), nil
 }
 
 func (s *Store) verifyFile(key ids.FileKey, startTime time.Time) (entry, error) {

@@ -66,6 +66,8 @@ type Info struct {
 	// UploadTime is the latest upload time, truncated to microseconds.
 	UploadTime time.Time
 	Origin     Origin
+	// IsRestoredUpload means that Origin was OriginUpload before a restore, or the suspicion of one.
+	IsRestoredUpload bool
 }
 
 // limits holds the bounds on resources. Tests lower them.
@@ -103,6 +105,7 @@ type Store struct {
 	runningChecks  singleflight.Group
 
 	spaceMonitor spaceMonitor
+	restore      restoreState
 
 	// compactionMutex lets one pack be compacted at a time.
 	compactionMutex sync.Mutex
@@ -172,6 +175,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
+	s.loadWatermark()
 	s.startCommitter(checkpointer, options.Log, redo, lock)
 	return s, nil
 }
@@ -243,7 +247,7 @@ func (s *Store) Stat(key ids.FileKey) (Info, error) {
 	if e.isDamaged {
 		return Info{}, ErrNotFound
 	}
-	return e.getInfo(), nil
+	return s.describeEntry(e), nil
 }
 
 // GetGroupSummary returns the summary of the files held in group.
@@ -284,7 +288,7 @@ type Copy struct {
 func (s *Store) ListCopies(start, end ids.FileKey, limit int) (copies []Copy, err error) {
 	files, err := s.index.listFiles(start, end, limit, entry.isPresent)
 	for _, file := range files {
-		copies = append(copies, Copy{file.key, file.getInfo()})
+		copies = append(copies, Copy{file.key, s.describeEntry(file.entry)})
 	}
 	return copies, err
 }

@@ -87,14 +87,23 @@ func (r diskRecovery) FindPreviousRun() (isFound, hasWitnessAnswered bool) {
 	return r.evidence.FindPreviousRun()
 }
 
-func (r diskRecovery) MarkDiskChecked() { r.evidence.MarkChecked() }
+func (r diskRecovery) MarkDiskChecked() {
+	r.markFilesIfDiskIsOld()
+	r.evidence.MarkChecked()
+}
 
 func (r diskRecovery) CopyToQuarantine(id multiraft.GroupID, reason string) error {
-	return r.CopyAllToQuarantine([]multiraft.GroupID{id}, reason)
+	return r.directory.QuarantineReplicas([]multiraft.GroupID{id}, reason, r.evidence.MayBeOldCopy())
 }
 
 // CopyAllToQuarantine skips the site map's group, because every node has the map in its cache.
 func (r diskRecovery) CopyAllToQuarantine(groups []multiraft.GroupID, reason string) error {
+	// The reset that follows ends the verdicts on this disk, possibly before the first.
+	if len(groups) > 0 && (r.isRestoreUndecided() || r.isDiskOld()) {
+		if err := r.packs.MarkRestored(); err != nil {
+			return err
+		}
+	}
 	return r.directory.QuarantineReplicas(groups, reason, r.evidence.MayBeOldCopy())
 }
 
