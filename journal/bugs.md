@@ -7,7 +7,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
-| CI25b | open | | [divergence-at-a-transfer](bugs/divergence-at-a-transfer.md#what-remains) |
 | OV1 | open | | [minimum-window](minimum-window.md) |
 | Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope` | [power-cuts](power-cuts.md) |
 | Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator` | [power-cuts](power-cuts.md) |
@@ -432,6 +431,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TU1 | fixed | None: its code is [deleted](minimum-version.md) | [old-nodes-end-the-admission-wait](bugs/old-nodes-end-the-admission-wait.md) |
 | CI24 | fixed | `TestLegalHistoriesHaveNoViolation`, `TestEachCheckFindsItsPlantedBugs` | [checker-ignores-lost-expiry](bugs/checker-ignores-lost-expiry.md) |
 | CI25 | fixed | `TestTransferTargetWithAnotherStateNeverServes`, `TestLeaderAcknowledgesNothingAfterTimeoutNow`, `TestDetachedLeaderAnswersOnlyFromAConfirmedState`, `TestDivergedLeaderThatIsCutOffConfirmsNothing`, `TestCandidateThatDiffersFromAConfirmedStateNeverServes`, `TestProgramWithAnotherRuleLosesNoSingleSiteStep` | [divergence-at-a-transfer](bugs/divergence-at-a-transfer.md) |
+| CI25b | fixed | `TestReplicaThatLacksAnAcknowledgedTwoSiteStepStops`, `TestUnpredictedOutcomeIsConfirmedBeforeTheNextShipment`, `TestCandidateThatDetectsItsDivergenceNeverServes` | [divergence-at-a-transfer](bugs/divergence-at-a-transfer.md#ci25b-predictions) |
 | CI26 | fixed | `TestUpgradeSeparatesReplicasThatShareAHost` | [test-nodes-die-with-their-thread](bugs/test-nodes-die-with-their-thread.md) |
 | TW1 | fixed | `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
 | TY2 | fixed | `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |

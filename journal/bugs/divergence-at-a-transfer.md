@@ -1,6 +1,6 @@
 # CI25: a diverged leader that loses its leadership forks envelopes
 
-**Found by** `TestProgramWithAnotherRuleLosesNoSingleSiteStep`, once, on `1e27a8a` at a load average over 300. **Fixed** for every result of a detached shard. [CI25b](#what-remains) is open.
+**Found by** `TestProgramWithAnotherRuleLosesNoSingleSiteStep`, once, on `1e27a8a` at a load average over 300. **Fixed** for every result of a detached shard, and by [predictions](#ci25b-predictions) for the steps of an attached one.
 
 **How it showed.** Node a1 ran a program that computes other hashes for views, and site b was down. a1 acknowledged views, and 20 ms later a3 served its own version 3 of those envelopes.
 The checker reported 15 violations of `one_order`. a1's replicas were then quarantined as those of a former leader and merged, which opened forks. No step was lost.
@@ -61,9 +61,31 @@ Below cluster version 5 a ReadIndex replaces the echo. A quorum has then receive
 `state_confirmation_test.go` in `multiraft`, with 3, 4 and 5 voters, and in `shard` has the deterministic tests. Removing the quorum, the vote's digest, the check of the term or the shard's wait failed its tests in 3 of 3 runs each.
 The added latency was not measured.
 
+## CI25b: predictions
+
+An attached leader shipped and answered without an echo. If its successor has computed another step, the peer's running hash refutes that step, and the group is seeded from the peer.
+But a successor that never reached the peer would detach, get a grant and show its own step. That needs a divergence, a failure of the leader within 100 ms and an outage at once. It was found by reading.
+
+**Rule.** The evidence is in the Raft entry, which every successor has. Each `Append` has a hash of the step's inputs and 8 bytes of the step's hash. That states the result of a pure function, so it is
+true whatever applies in between, and cannot stop a healthy replica of a healthy leader. A replica that contradicts it sets `Header.has_diverged`, which survives a restart, and stops.
+The leader ships at once only if each request became its predicted step and the log gained nothing else. Otherwise, and at the start of its leadership, shipments wait for `ConfirmState`.
+The prediction replaces `addSeal`, and the sender's count of deferred shipments is deleted.
+
+| Other option | Why not |
+| --- | --- |
+| Append a step only if it has the predicted hash | A diverged successor would silently lack an acknowledged step. |
+| An unconditional prediction | Two commands are in flight, and a `Takeover` or a repeat in the first changes the second. |
+| Chain the predictions of one envelope | It needs a speculative copy of the state, to save one local round trip for concurrent actions on one envelope. |
+| The leader reuses its predicted step | The prediction without the seal, which existed, is 2.7% of the CPU profile of `BenchmarkPairAction` and `BenchmarkPairBulkRow`, which have no Raft, network or disk. Followers build a step once. |
+| A successor waits for the peer before it detaches | One machine may fail during an outage, and signing must continue. |
+
+**Tests.** `prediction_test.go` corrupts one replica's cached envelope, limits or cluster id, in a group that exchanges no digests. Without the rule, all 4 cases left a running replica that lacked an
+acknowledged `two_site` step, and the diverged candidate of `TestCandidateThatDetectsItsDivergenceNeverServes` served with 3, 4 and 5 voters. The simulation fails if any replica contradicts a prediction.
+No process test combines the three faults.
+
 ## What remains
 
-**CI25b.** An attached leader ships and answers without an echo. If its successor has computed another step, the peer's running hash refutes that step, and the group is seeded from the peer.
-But a successor that never reaches the peer detaches, gets a grant and shows its own step. That needs a divergence, a failure of the leader within 100 ms and an outage at once. It was found by reading, and not reproduced.
+A prediction covers the rules of an envelope, its id and its hash. It does not cover a follower that wrongly finds a repeat, another home or other inputs, because each of those also occurs
+without a fault. Only the digest finds that. With the two further faults it is an assumption in `docs/guarantees.md`; a confirmation before every shipment would remove it.
 
 A diverged leader that has failed is merged when it returns. Its unacknowledged steps look final in its replica, so they can open a fork although no client has seen them.

@@ -50,6 +50,9 @@ func (s *State) GetCreateTime() int64 { return s.createTimeMicro }
 // GetLastTime returns the time of the last step in Unix microseconds.
 func (s *State) GetLastTime() int64 { return s.lastTimeMicro }
 
+// GetRequestBytes returns the encoded size of the requests of all steps.
+func (s *State) GetRequestBytes() int { return s.requestBytes }
+
 // GetExternalID returns the external id, or "".
 func (s *State) GetExternalID() string { return s.externalID }
 

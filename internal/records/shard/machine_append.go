@@ -112,6 +112,7 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 		return protocol.IsDetached
 	}
 	key := ids.EnvelopeKey(requested.EnvelopeKey)
+	predicted := m.verifyPrediction(requested, timeUnixMicro)
 	decision := m.decideWrite(key, requested.Request, requested.CheckedVersion)
 	if decision.verdict != verdictAppend || requested.MustNotSeal && decision.history.state.IsCompletedBy(requested.Request) {
 		return false
@@ -123,20 +124,32 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 	if target == nil {
 		target = m.histories.addEmptyHistory(m.newEnvelopeKey(key), requested.Request.IsBulk)
 	}
-	if target.state.IsExpiryDue(timeUnixMicro) && requested.Request.Type != envelope.StepType_STEP_TYPE_EXPIRE {
+	switch {
+	case predicted != nil:
+		m.outcome.predictedStepCount++
+		m.appendStep(target, requested, predicted)
+	case isAfterExpiry(target, requested.Request, timeUnixMicro):
 		// The action is too late. The leader rejects it once this step is final.
-		m.appendStep(target, &Append{EnvelopeKey: requested.EnvelopeKey, Request: envelope.NewExpireRequest()}, timeUnixMicro)
+		expiry := &Append{EnvelopeKey: requested.EnvelopeKey, Request: envelope.NewExpireRequest()}
+		m.appendStep(target, expiry, m.buildUnsealedStep(target, expiry.Request, timeUnixMicro))
 		return false
+	default:
+		m.appendStep(target, requested, m.buildUnsealedStep(target, requested.Request, timeUnixMicro))
 	}
-	m.appendStep(target, requested, timeUnixMicro)
 	return true
 }
 
-func (m *machine) appendStep(target *history, requested *Append, timeUnixMicro int64) {
+func isAfterExpiry(target *history, request *envelope.Request, timeUnixMicro int64) bool {
+	return target.state.IsExpiryDue(timeUnixMicro) && request.Type != envelope.StepType_STEP_TYPE_EXPIRE
+}
+
+// appendStep seals and stores step, which was built for requested.
+func (m *machine) appendStep(target *history, requested *Append, step *envelope.Step) {
+	m.sealStep(target, requested, step)
 	protocol, entry, stored := m.header.Protocol, &m.buffers.entry, &m.buffers.built
 	*entry = Entry{EnvelopeKey: target.key[:], Files: m.appendEntryFiles(entry.Files[:0], target, requested), IsBacklog: protocol.IsDetached}
 	*stored = StoredStep{
-		Step:        m.buildStep(target, requested, timeUnixMicro),
+		Step:        step,
 		Position:    protocol.AppendEntry(),
 		IsBacklog:   entry.IsBacklog,
 		LogicalTime: m.header.LogicalTime + 1,
@@ -151,15 +164,17 @@ func (m *machine) appendStep(target *history, requested *Append, timeUnixMicro i
 	m.writeEntry(entry)
 }
 
-// buildStep takes the leader's seal if it is for this step, because a signature costs more than the rest of an envelope.
-func (m *machine) buildStep(target *history, requested *Append, timeUnixMicro int64) *envelope.Step {
-	step := target.state.BuildUnsealedStep(target.key.GetID(), m.completeRequest(target, requested.Request), m.options.Site, timeUnixMicro)
+func (m *machine) buildUnsealedStep(target *history, request *envelope.Request, timeUnixMicro int64) *envelope.Step {
+	return target.state.BuildUnsealedStep(target.key.GetID(), m.completeRequest(target, request), m.options.Site, timeUnixMicro)
+}
+
+// sealStep takes the leader's seal if it is for this step, because a signature costs more than the rest of an envelope.
+func (m *machine) sealStep(target *history, requested *Append, step *envelope.Step) {
 	if bytes.Equal(step.Hash, requested.SealedHash) {
 		step.Seal = requested.Seal
 	} else {
 		m.sealer.SealStep(target.key.GetID(), step)
 	}
-	return step
 }
 
 // appendEntryFiles appends the request's files and, for a gated entry, those that no earlier gate covered.

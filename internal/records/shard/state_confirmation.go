@@ -6,7 +6,7 @@ import (
 )
 
 // A faulty leader can compute other results from a command than its followers, one of which may succeed it. While
-// the shard is attached, the peer's running hash keeps that successor from serving them. While it is detached, no
+// the shard is attached, predictions keep that successor from serving other steps. While it is detached, no
 // result leaves the leader until a quorum has computed the same state. See journal/bugs/divergence-at-a-transfer.md.
 
 // stateConfirmer runs tasks in order, each once a quorum has computed the leader's state as of its arrival.
@@ -15,6 +15,8 @@ type stateConfirmer struct {
 	machine   *machine
 	// latest is the last confirmation that was requested, or nil.
 	latest *stateConfirmation
+	// hasUnpredictedState is set by the start of leadership, and by each outcome that was not predicted.
+	hasUnpredictedState bool
 }
 
 type stateConfirmation struct {
@@ -40,9 +42,19 @@ func (c *stateConfirmer) runWhenConfirmed(task func()) {
 	}
 }
 
-// runAfterEarlierTasks requests no confirmation. It must follow a call of runWhenConfirmed.
+// confirmUnpredictedState must precede the shipments of each flush, which then wait for the confirmation.
+func (c *stateConfirmer) confirmUnpredictedState() {
+	if c.hasUnpredictedState && c.machine.isVersionActive(clusterversion.ExtendedRules) {
+		c.hasUnpredictedState = false
+		c.runWhenConfirmed(func() {})
+	}
+}
+
+func (c *stateConfirmer) isWaiting() bool { return c.latest != nil && !c.latest.isConfirmed }
+
+// runAfterEarlierTasks requests no confirmation.
 func (c *stateConfirmer) runAfterEarlierTasks(task func()) {
-	if c.latest.isConfirmed {
+	if !c.isWaiting() {
 		task()
 	} else {
 		c.latest.tasks = append(c.latest.tasks, task)
@@ -103,13 +115,12 @@ func (s *operationScheduler) needsConfirmedState(o *operation, result *Result) b
 
 // callWithShipment keeps the shipments in order, also across a Resync.
 func (s *logSender) callWithShipment(shipment *Shipment, done func(*Reply, error)) {
-	if !s.protocol.IsDetached && s.deferredCount == 0 {
+	if !s.protocol.IsDetached && !s.states.isWaiting() {
 		s.peer.callPeer(&Call{Shipment: shipment}, done)
 		return
 	}
-	s.deferredCount++
 	sendCall := func() {
-		if s.deferredCount--; !s.isStopped {
+		if !s.isStopped {
 			s.peer.callPeer(&Call{Shipment: shipment}, done)
 		}
 	}

@@ -41,6 +41,8 @@ type hostedReplica struct {
 	replyMutex sync.Mutex
 }
 
+var _ multiraft.DigestSource = (*hostedReplica)(nil)
+
 // runTask runs task on the group's goroutine, unless the group has stopped.
 func (r *hostedReplica) runTask(task func()) { r.group.Do(task) }
 
@@ -64,6 +66,9 @@ func (r *hostedReplica) Apply(batch *pebble.Batch, command []byte) {
 
 // GetDigest implements multiraft.DigestSource.
 func (r *hostedReplica) GetDigest() uint64 { return r.replica.GetDigest() }
+
+// HasDiverged implements multiraft.DigestSource.
+func (r *hostedReplica) HasDiverged() bool { return r.replica.HasDiverged() }
 
 func (r *hostedReplica) SetLeader(isLeader bool) {
 	r.references.invalidateToken()
