@@ -21,7 +21,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
 | K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bugs/late-verdict.md) |
 | K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites`, `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` | [stop-leaves-writes-ambiguous](bugs/stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bugs/snapshots-block-writes.md) |
-| RD1 | open | | [review-of-doubt](review-of-doubt.md#what-remains) |
 | U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer` | [return-stalls-signing](bugs/return-stalls-signing.md), [needless-fork](bugs/needless-fork.md), [false-cold-start](bugs/false-cold-start.md), [all-clocks-stopped](bugs/all-clocks-stopped.md) |
 | HT3 | open | `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` | [uncommitted-tail-is-merged](bugs/uncommitted-tail-is-merged.md) |
 | EE3 | open | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` | [refuting-voter-is-not-counted](bugs/refuting-voter-is-not-counted.md) |
@@ -57,6 +56,9 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | RD4 | fixed | `TestFileOfAForgottenStepIsUnavailableUntilRecovery` | [review-of-doubt](review-of-doubt.md) |
 | RD5 | fixed | `TestStrictRepeatOfAForgottenCreateWaitsForRecovery` | [review-of-doubt](review-of-doubt.md) |
 | RD6 | fixed | `TestRestoredSiteWithAGrantAndNoHomesDoubtsUnknownEnvelopes` | [review-of-doubt](review-of-doubt.md) |
+| RD1 | assumption | `TestSiteWithEvidenceOfItsRestoreRefusesUnknownKeys`, `TestMarkedRepeatOfAForgottenCreateWaitsForRecovery`, `TestNextEpochRepeatsNoKeyOfTheStoredEpochOrItsSuccessors` | Fixed wherever there is evidence: [forgotten-creates](forgotten-creates.md) |
+| RD7 | fixed | `TestRestoredSiteWithoutAWitnessGrantDoubtsUnknownEnvelopes` | [forgotten-creates](forgotten-creates.md) |
+| RD8 | fixed | `TestGroupThatIsRestoredTwiceDoesNotRetireUnaided` | [forgotten-creates](forgotten-creates.md) |
 | LE2 | assumption | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime`, `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps` | [time-after-suspension](bugs/time-after-suspension.md) |
 | DR2 | assumption | `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` | [restore-without-evidence](bugs/restore-without-evidence.md) |
 | DM2 | fixed | `TestBallotOnAnOldMapRevivesNoCanceledDecommission`, `TestRestoreRevivesNoCanceledDecommission`, `TestMapThatMayBeAnOldCopyGivesUpNoFiles`, `TestColdStartOnAnOldMapRevivesNoCanceledDecommission` | [restore-revives-decommission](bugs/restore-revives-decommission.md), [reference-audit](reference-audit.md) |

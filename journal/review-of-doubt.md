@@ -19,7 +19,9 @@ Reads, actions, purges, expiry, lists and the feed stayed correct after a takeov
 a second restore, a restore of the peer, and the loss of the witness's disk. A feed cursor behind forgotten events skipped no new event.
 File cleanup and mixed versions were only read: cleanup waits during a doubt, and no doubt arises before cluster version 5.
 
-## What remains
+## What remained
+
+Both points led to [later rules](forgotten-creates.md).
 
 - **RD1.** A repeat without `strict` looks like a new create, so it makes a new envelope in place of the lost one. The former rule refused it at the restored site, but accepted it at the other.
   A refusal would stop all creates with a key after every such power loss.

@@ -7,6 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/workload"
+	"serafin.example/store/test/scenario"
 )
 
 // historySaveTime lets each process store the counters that it has seen, and whether it hears the witness.
@@ -130,7 +133,17 @@ func TestOriginalDisksDoNotStandInForCopiesThatRanLater(t *testing.T) {
 	f.InjectFaults("snapshot b", "cut a b")
 	f.signEnvelopes("b", oldIDs, signerIDs[0])
 	f.InjectFaults("stop b", "unmount b", "rollback b", "start b")
-	newIDs := f.createEnvelopes("b", restoredEnvelopeCount)
+	// The witness shows that the copies are old, so they accept only creates without an idempotency key.
+	var newIDs []string
+	for range restoredEnvelopeCount {
+		create := f.WaitForSuccess("b", func(target history.Target) *history.Operation {
+			request := f.Recorder.NewRequest(client.StepCreate)
+			request.Key, request.Parties = "", workload.NewParties(2)
+			request.Files, request.IsMultipart = []history.File{history.NewFile(scenario.SmallFileSize)}, true
+			return f.NewWrite("", request)(target)
+		})
+		newIDs = append(newIDs, create.EnvelopeID)
+	}
 	for _, node := range []string{"b1", "b2", "b3"} {
 		f.InjectFaults("remount "+node, "start "+node)
 		f.probeEnvelopes(2*time.Second, oldIDs, "b")

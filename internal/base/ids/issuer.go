@@ -32,6 +32,18 @@ func (i Issuer) IssueKey(requested EnvelopeKey, epoch uint64) EnvelopeKey {
 	return requested
 }
 
+// reservedEpochCount counts a stored epoch and its successors, which a later state of a restored disk may have used.
+const reservedEpochCount = 1024
+
+// SelectNextEpoch derives a nonzero epoch from random whose keys differ from those of the reservedEpochCount epochs from storedEpoch on.
+func SelectNextEpoch(storedEpoch, random uint64) uint64 {
+	epoch := min(max(random, 1), math.MaxUint64-2*reservedEpochCount)
+	if (epoch%math.MaxUint16+math.MaxUint16-storedEpoch%math.MaxUint16)%math.MaxUint16 < reservedEpochCount {
+		epoch += reservedEpochCount
+	}
+	return epoch
+}
+
 // HasIssued is true for every result of IssueKey, and for any other key with probability 2^-16.
 func (i Issuer) HasIssued(key EnvelopeKey) bool {
 	return binary.BigEndian.Uint16(key[checkValueOffset:]) == i.computeCheckValue(key)

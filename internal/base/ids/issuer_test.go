@@ -36,3 +36,18 @@ func TestIssuedKeyWithTheOtherOriginIsNeverRecognized(t *testing.T) {
 		}
 	}
 }
+
+func TestNextEpochRepeatsNoKeyOfTheStoredEpochOrItsSuccessors(t *testing.T) {
+	for _, storedEpoch := range []uint64{0, 1, 65_000, 1 << 63} {
+		issuedKeys := map[EnvelopeKey]bool{}
+		for offset := range uint64(reservedEpochCount) {
+			issuedKeys[Issuer{}.IssueKey(EnvelopeKey{}, storedEpoch+offset)] = true
+		}
+		for offset := range uint64(1 << 16) {
+			for _, random := range []uint64{offset, ^offset} {
+				key := Issuer{}.IssueKey(EnvelopeKey{}, SelectNextEpoch(storedEpoch, random))
+				require.False(t, issuedKeys[key], "storedEpoch %d, random %d", storedEpoch, random)
+			}
+		}
+	}
+}

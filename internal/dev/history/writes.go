@@ -196,5 +196,17 @@ func (r *Request) encodePost(path string, payload any) httpRequest {
 		_ = writer.Close()
 		encoded, contentType = buffer.Bytes(), writer.FormDataContentType()
 	}
-	return httpRequest{method: http.MethodPost, path: path, body: encoded, header: map[string]string{"Content-Type": contentType, "Idempotency-Key": r.Key}}
+	header := map[string]string{"Content-Type": contentType}
+	if r.Key != "" {
+		header["Idempotency-Key"] = r.Key
+	}
+	return httpRequest{method: http.MethodPost, path: path, body: encoded, header: header}
+}
+
+// GetKeyOrID returns the value that repeats of the request share. A request without a Key must be sent only once.
+func (r *Request) GetKeyOrID() string {
+	if r.Key == "" {
+		return r.ID
+	}
+	return r.Key
 }

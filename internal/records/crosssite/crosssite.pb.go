@@ -766,10 +766,14 @@ type Recovery struct {
 	// An earlier run ended with TRUST_PARTIAL after its disks were marked as checked, so their counters cannot replace the missing voter.
 	AwaitsMissingVoter bool `protobuf:"varint,120,opt,name=awaits_missing_voter,json=awaitsMissingVoter,proto3" json:"awaits_missing_voter,omitempty"`
 	// From cluster version 5, the envelopes of which this site, and the peer, may have acknowledged steps and then forgotten them.
-	OwnDoubts     []*BirthRange `protobuf:"bytes,160,rep,name=own_doubts,json=ownDoubts,proto3" json:"own_doubts,omitempty"`
-	PeerDoubts    []*BirthRange `protobuf:"bytes,161,rep,name=peer_doubts,json=peerDoubts,proto3" json:"peer_doubts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwnDoubts  []*BirthRange `protobuf:"bytes,160,rep,name=own_doubts,json=ownDoubts,proto3" json:"own_doubts,omitempty"`
+	PeerDoubts []*BirthRange `protobuf:"bytes,161,rep,name=peer_doubts,json=peerDoubts,proto3" json:"peer_doubts,omitempty"`
+	// From cluster version 5: the peer site has been gone under the open Detach.
+	HasRunAlone bool `protobuf:"varint,162,opt,name=has_run_alone,json=hasRunAlone,proto3" json:"has_run_alone,omitempty"`
+	// has_run_alone at the last cold start.
+	HadRunAloneAtRestart bool `protobuf:"varint,163,opt,name=had_run_alone_at_restart,json=hadRunAloneAtRestart,proto3" json:"had_run_alone_at_restart,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -963,6 +967,20 @@ func (x *Recovery) GetPeerDoubts() []*BirthRange {
 	return nil
 }
 
+func (x *Recovery) GetHasRunAlone() bool {
+	if x != nil {
+		return x.HasRunAlone
+	}
+	return false
+}
+
+func (x *Recovery) GetHadRunAloneAtRestart() bool {
+	if x != nil {
+		return x.HadRunAloneAtRestart
+	}
+	return false
+}
+
 // RecoveryChange changes a State's Recovery. Absent and zero fields change nothing.
 type RecoveryChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -990,8 +1008,10 @@ type RecoveryChange struct {
 	// The highest detach numbers that the witness has granted, indexed by ids.Site.
 	GrantedNumbers []uint64 `protobuf:"varint,11,rep,packed,name=granted_numbers,json=grantedNumbers,proto3" json:"granted_numbers,omitempty"`
 	// These extend and clear Recovery.own_doubts. ends_doubts excludes granted_numbers.
-	AddedDoubts   []*BirthRange `protobuf:"bytes,160,rep,name=added_doubts,json=addedDoubts,proto3" json:"added_doubts,omitempty"`
-	EndsDoubts    bool          `protobuf:"varint,161,opt,name=ends_doubts,json=endsDoubts,proto3" json:"ends_doubts,omitempty"`
+	AddedDoubts []*BirthRange `protobuf:"bytes,160,rep,name=added_doubts,json=addedDoubts,proto3" json:"added_doubts,omitempty"`
+	EndsDoubts  bool          `protobuf:"varint,161,opt,name=ends_doubts,json=endsDoubts,proto3" json:"ends_doubts,omitempty"`
+	// Sets Recovery.has_run_alone if the site is detached.
+	IsPeerGone    bool `protobuf:"varint,162,opt,name=is_peer_gone,json=isPeerGone,proto3" json:"is_peer_gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1148,6 +1168,13 @@ func (x *RecoveryChange) GetAddedDoubts() []*BirthRange {
 func (x *RecoveryChange) GetEndsDoubts() bool {
 	if x != nil {
 		return x.EndsDoubts
+	}
+	return false
+}
+
+func (x *RecoveryChange) GetIsPeerGone() bool {
+	if x != nil {
+		return x.IsPeerGone
 	}
 	return false
 }
@@ -1457,7 +1484,7 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\x12peer_kept_position\x18h \x01(\x04R\x10peerKeptPosition\x122\n" +
 	"\x15has_abandoned_creates\x18i \x01(\bR\x13hasAbandonedCreates\x12:\n" +
 	"\brecovery\x18\x12 \x01(\v2\x1e.serafin.crosssite.v1.RecoveryR\brecoveryB\x19\n" +
-	"\x17_partial_grant_position\"\xcd\b\n" +
+	"\x17_partial_grant_position\"\xab\t\n" +
 	"\bRecovery\x12#\n" +
 	"\rrestart_epoch\x18\x01 \x01(\x04R\frestartEpoch\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1e\n" +
@@ -1485,8 +1512,10 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\n" +
 	"own_doubts\x18\xa0\x01 \x03(\v2 .serafin.crosssite.v1.BirthRangeR\townDoubts\x12B\n" +
 	"\vpeer_doubts\x18\xa1\x01 \x03(\v2 .serafin.crosssite.v1.BirthRangeR\n" +
-	"peerDoubtsB\x16\n" +
-	"\x14_uncompared_position\"\x8f\a\n" +
+	"peerDoubts\x12#\n" +
+	"\rhas_run_alone\x18\xa2\x01 \x01(\bR\vhasRunAlone\x127\n" +
+	"\x18had_run_alone_at_restart\x18\xa3\x01 \x01(\bR\x14hadRunAloneAtRestartB\x16\n" +
+	"\x14_uncompared_position\"\xb2\a\n" +
 	"\x0eRecoveryChange\x12!\n" +
 	"\fmirror_floor\x18\x01 \x01(\x04R\vmirrorFloor\x12(\n" +
 	"\rrestart_epoch\x18\x02 \x01(\x04H\x00R\frestartEpoch\x88\x01\x01\x12\x15\n" +
@@ -1508,7 +1537,9 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\x0fgranted_numbers\x18\v \x03(\x04R\x0egrantedNumbers\x12D\n" +
 	"\fadded_doubts\x18\xa0\x01 \x03(\v2 .serafin.crosssite.v1.BirthRangeR\vaddedDoubts\x12 \n" +
 	"\vends_doubts\x18\xa1\x01 \x01(\bR\n" +
-	"endsDoubtsB\x10\n" +
+	"endsDoubts\x12!\n" +
+	"\fis_peer_gone\x18\xa2\x01 \x01(\bR\n" +
+	"isPeerGoneB\x10\n" +
 	"\x0e_restart_epochB\x0e\n" +
 	"\f_peer_run_idB\x15\n" +
 	"\x13_peer_restart_epochB\b\n" +

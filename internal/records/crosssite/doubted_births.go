@@ -78,8 +78,7 @@ func (s *State) boundDoubt(f Findings) (doubts []*BirthRange, isBounded bool) {
 	}
 	doubts = slices.DeleteFunc([]*BirthRange{own, taken}, func(r *BirthRange) bool { return r.LastPosition <= r.AfterPosition })
 	if len(doubts) == 0 && s.HasWitnessGrant() {
-		// An empty range doubts only the unknown envelopes.
-		doubts = []*BirthRange{{Origin: s.Site}}
+		doubts = s.newDoubtOfUnknownEnvelopes()
 	}
 	// Without a range, nothing would make the unknown ids wait for a voter that is down.
 	return doubts, len(doubts) > 0 || v.Down == 0

@@ -34,6 +34,7 @@ func (s *State) ApplyRecoveryChange(change *RecoveryChange) *Marker {
 		r.UnprovenRunId = r.RunId
 	}
 	r.IsLossPossible = r.IsLossPossible || change.IsLossPossible
+	r.HasRunAlone = r.HasRunAlone || change.IsPeerGone && s.IsDetached
 	r.WasHalted = r.WasHalted || change.Defect == Defect_DEFECT_HALT
 	if change.Defect > r.Defect {
 		r.Defect, r.DefectReason = change.Defect, strings.Clone(change.DefectReason)
@@ -71,7 +72,7 @@ func (s *State) startRun(runID uint64) {
 		r.RestartDetachNumber = s.DetachNumber
 	}
 	r.IsLossPossible = s.getMirrorDoubt() == TakeoverDoubt_TAKEOVER_DOUBT_POSSIBLE_LOSS
-	r.CompleteMirrorPosition = math.MaxUint64
+	r.CompleteMirrorPosition, r.HadRunAloneAtRestart = math.MaxUint64, r.HasRunAlone
 	r.UncomparedPosition = cmp.Or(r.UncomparedPosition, new(s.LogPosition))
 	r.RunId, r.Trust, r.RestartPosition = runID, Trust_TRUST_UNCONFIRMED, s.LogPosition
 }
@@ -114,7 +115,7 @@ func (s *State) adoptGrantedNumbers(granted [2]uint64) *Marker {
 func (s *Sources) AddReplica(state *State) {
 	s.IsPending, s.IsPeerDestroyed = true, s.IsPeerDestroyed || state.GetRecovery().GetIsPeerDestroyed()
 	s.HasDefect = s.HasDefect || state.HasDefect()
-	s.MayLackPrivateSteps = s.MayLackPrivateSteps || state.HasDefect() && state.HasDoubtfulPrivateEnvelopes()
+	s.MayLackPrivateSteps = s.MayLackPrivateSteps || state.HasDefect() && state.mayHaveHadPrivateEnvelopes()
 	s.HasOwnDoubts = s.HasOwnDoubts || len(state.GetRecovery().GetOwnDoubts()) > 0
 	s.HasPeerDoubts = s.HasPeerDoubts || len(state.GetRecovery().GetPeerDoubts()) > 0
 	// A group whose defect was found while it was unconfirmed has asked for no grant on its old disks.

@@ -50,7 +50,9 @@ func (s *State) AppendMarker(kind MarkerKind) *Marker {
 	case MarkerKind_MARKER_KIND_RESYNC:
 		s.IsDetached, s.PartialGrantPosition, marker.Argument = false, nil, s.DetachNumber
 		s.HasSoloGrant, s.HasTakeoverGrant, s.IsGrantFromPeer = false, false, false
-		marker.DoubtedBirths = cloneRanges(s.Recovery.GetOwnDoubts())
+		if s.Recovery != nil {
+			marker.DoubtedBirths, s.Recovery.HasRunAlone = cloneRanges(s.Recovery.OwnDoubts), false
+		}
 	case MarkerKind_MARKER_KIND_TAKEOVER:
 		s.startSkipping()
 		s.TakeoverPosition, marker.Argument, marker.Doubt = position, s.MirrorPosition, s.TakeoverDoubt

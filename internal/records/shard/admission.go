@@ -48,8 +48,15 @@ func (c *confirmer) isInDoubt(o *operation) bool {
 		// The key may belong to a forgotten create.
 		return true
 	}
-	canCreate := !protocol.HasDefect() && !protocol.AreNewEnvelopesHeld() && (!protocol.IsUnconfirmed() || protocol.IsDetached && l.peer.isGone())
+	canCreate := !protocol.HasDefect() && !protocol.AreNewEnvelopesHeld() && (!protocol.IsUnconfirmed() || c.canCreateUnconfirmed(o))
 	return !canCreate && o.Kind != OperationKind_OPERATION_KIND_FIND_CREATE
+}
+
+// canCreateUnconfirmed makes a create with an idempotency key wait for the first round, which may show that the key was lost.
+func (c *confirmer) canCreateUnconfirmed(o *operation) bool {
+	l, findings := c.leader, c.rounds.findings
+	return l.protocol.IsDetached && l.peer.isGone() &&
+		(o.Request.GetIdempotencyKey() == "" || findings.Voters.Total > 0 && !l.protocol.HasEvidenceOfLostCreates(findings))
 }
 
 // canServe is false while no answer about an old envelope, and no feed event, can be trusted.

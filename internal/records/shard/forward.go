@@ -114,7 +114,7 @@ func (f *forwarder) sendForwardBatch(waiters []suspension) {
 		finishReads = append(finishReads, f.startSharedRead(o))
 		o.isAtPeer, timeout = true, max(timeout, o.deadline.Sub(f.now))
 		forwarded := o.NewAttempt(o.isAmbiguous)
-		forwarded.PinEpoch = 0
+		forwarded.PinEpoch, forwarded.MayExistAtReceiver = 0, o.mayExistAtPeer
 		if o.MergeRequest.canOmitSteps() && !o.needsAllSteps {
 			forwarded.MergeRequest = f.machine.omitCommonSteps(o.key, o.MergeRequest)
 		}

@@ -41,7 +41,7 @@ func (x *index) isNewCreate(o *operation) bool {
 	if o.Kind != history.Create {
 		return false
 	}
-	creates := x.createGroups[createKey{o.Tenant, o.Request.Key, o.Request.RowNumber}]
+	creates := x.createGroups[createKey{o.Tenant, o.Request.GetKeyOrID(), o.Request.RowNumber}]
 	// Of two creates that start at once, the one that reports the other may be sorted first. The site must believe
 	// that report even if the other create is never sent.
 	return creates[0] == o && !o.ReportsOtherSite || !slices.ContainsFunc(creates, func(other *operation) bool {

@@ -161,7 +161,7 @@ func (x *index) checkCreateKey(creates []*operation, envelopeIDs []string, repor
 			return other.Request.ID != o.Request.ID && other.MayHaveApplied() && other.Start <= min(o.End, replicationTime)
 		}
 		// The first row of a bulk send holds the key for all its rows.
-		firstRows := x.createGroups[createKey{o.Tenant, o.Request.Key, min(o.Request.RowNumber, 1)}]
+		firstRows := x.createGroups[createKey{o.Tenant, o.Request.GetKeyOrID(), min(o.Request.RowNumber, 1)}]
 		hasOtherBody := func(first *operation) bool {
 			return first.Request.ID != firstRows[0].Request.ID && first.Start <= o.End
 		}

@@ -71,7 +71,7 @@ func newIndex(recorded *history.History) *index {
 			x.attempts[o.Request.ID] = append(x.attempts[o.Request.ID], o)
 		}
 		if o.Kind == history.Create {
-			key := createKey{o.Tenant, o.Request.Key, o.Request.RowNumber}
+			key := createKey{o.Tenant, o.Request.GetKeyOrID(), o.Request.RowNumber}
 			x.createGroups[key] = append(x.createGroups[key], o)
 		}
 		if o.EnvelopeID != "" {

@@ -40,6 +40,7 @@ const (
 	actionStopSourceNode
 	actionDeclarePeerDestroyed
 	actionFlush
+	actionLosePeer
 	actionKindCount
 )
 
@@ -48,7 +49,7 @@ var actionDescriptions = [actionKindCount]string{
 	"copies its disks", "", "goes on without its missing disk", "gets its missing disk back", "runs site recover", "heals with its peer",
 	"ingests an entry", "accepts a confirmation", "commits a solo grant", "attaches", "transfers the peer's envelopes back", "runs a round of variant",
 	"commits its trust", "holds envelopes for the peer", "adopts the witness's numbers", "is seeded", "merges envelope", "lets the peer merge envelope",
-	"releases a source", "stops the node of a source", "declares its peer destroyed", "stores its header",
+	"releases a source", "stops the node of a source", "declares its peer destroyed", "stores its header", "finds its peer gone",
 }
 
 // grantFromPeer is the argument of actionGetGrant for a grant without the witness.
@@ -172,6 +173,7 @@ func (w *world) listLocalActions(s *site, addIf addFunc) {
 	}
 	addIf(w.remaining.detaches > 0 && !p.IsDetached, actionDetach, 0)
 	addIf(w.remaining.detaches > 0 && !p.IsDetached && w.abandonsCreates, actionDetach, detachAbandoningCreates)
+	addIf(w.restoresWholeMachines && p.IsDetached && !p.Recovery.HasRunAlone, actionLosePeer, 0)
 	addIf(w.canGetGrant(s) && !p.HasWitnessGrant(), actionGetGrant, 0)
 	addIf(w.remaining.takeovers > 0 && w.canTakeOver(s) && (!p.IsSkipping || p.TakeoverPosition < p.DetachPosition), actionTakeOver, 0)
 }
@@ -276,6 +278,8 @@ func (w *world) applyRecoveryAction(s *site, a action) {
 		s.backup = s.cloneGroup()
 	case actionFlush:
 		s.flushed, s.flushedVoidedCreates = cloneProtocol(s.protocol), s.voidedCreates
+	case actionLosePeer:
+		w.applyChange(s, &crosssite.RecoveryChange{IsPeerGone: true})
 	case actionStopSourceNode:
 		w.remaining.sourceStops--
 		s.missingDisk, s.downSource, s.sources = s.sources[0].group, &s.sources[0], s.sources[1:]

@@ -35,6 +35,9 @@ func (w *world) startRun(s *site) {
 		s.idEpoch = w.newID()
 		w.applyChange(s, &crosssite.RecoveryChange{RunId: s.idEpoch})
 	}
+	if w.mutation == doubtIgnoresCut {
+		s.protocol.Recovery.HadRunAloneAtRestart = false
+	}
 	if w.mutation == restartForgetsMissingVoter {
 		s.protocol.Recovery.AwaitsMissingVoter = false
 	}

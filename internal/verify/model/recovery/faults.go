@@ -57,6 +57,8 @@ func (w *world) injectFault(s *site, injected fault) {
 		if w.voidedCreates &= s.getCommittedVoidedCreates(); injected != faultTwoDisksOldOneQuarantined {
 			w.voidedCreates = 0
 		}
+		showsCut := s.backup.protocol.Recovery.HasRunAlone && s.protocol.IsDetached && s.backup.protocol.DetachPosition == s.protocol.DetachPosition
+		s.wasRestoredToBeforeCut = s.wasRestoredToBeforeCut || !showsCut
 		s.group, s.isOld, s.wasRestored = s.backup.cloneGroup(), true, true
 		w.startRun(s)
 	default:

@@ -80,6 +80,7 @@ const (
 	peerDoubtIsIgnored   mutation = "peer-doubt-is-ignored"
 	doubtIgnoresTakeover mutation = "doubt-ignores-takeover"
 	doubtIgnoresTransfer mutation = "doubt-ignores-transfer"
+	doubtIgnoresCut      mutation = "doubt-ignores-cut"
 
 	revokedTakeoverIsKept            mutation = "revoked-takeover-is-kept"
 	attachedSourceSkipsVoidedCreates mutation = "attached-source-skips-voided-creates"

@@ -25,6 +25,17 @@ var withdrawnCreate = model{budget: budget{creates: 2, detaches: 2, faults: 1}, 
 	{actionCreate, ids.SiteA, 0}, {actionCreate, ids.SiteB, 0}, {actionBackUp, ids.SiteA, 0}, {actionDetach, ids.SiteB, 0}, {actionIngest, ids.SiteA, 0},
 }}
 
+// copiedInCut starts with a backup of site a that has neither a grant nor a private envelope.
+var copiedInCut = model{budget: newBudget(2, 0), restoresWholeMachines: true, prefix: []action{
+	{actionDetach, ids.SiteA, 0}, {actionLosePeer, ids.SiteA, 0}, {actionBackUp, ids.SiteA, 0}, {actionCreate, ids.SiteA, 0},
+}}
+
+// copiedWithPeerGrant is copiedInCut with a grant of site b.
+var copiedWithPeerGrant = model{budget: newBudget(2, 0), restoresWholeMachines: true, prefix: []action{
+	{actionDetach, ids.SiteA, 0}, {actionIngest, ids.SiteB, 0}, {actionConfirm, ids.SiteA, 0}, {actionGetGrant, ids.SiteA, grantFromPeer},
+	{actionLosePeer, ids.SiteA, 0}, {actionBackUp, ids.SiteA, 0}, {actionCreate, ids.SiteA, 0},
+}}
+
 var scenarios = []struct {
 	name      string
 	model     model
@@ -39,6 +50,8 @@ var scenarios = []struct {
 	{"rollback", model{budget: newBudget(2, 4)}, rollbackMutations},
 	{"abandoned creates", model{budget: newBudget(2, 0), abandonsCreates: true}, []mutation{keptCreateIsReleased, mirroredCreateIsReleased, doubtfulTakeoverReleasesCreate}},
 	{"whole machines", model{budget: newBudget(2, 0), restoresWholeMachines: true}, []mutation{peerDoubtIsIgnored, doubtIgnoresTakeover, doubtIgnoresTransfer}},
+	{"copied in a cut", copiedInCut, []mutation{doubtIgnoresCut}},
+	{"copied with a peer grant", copiedWithPeerGrant, []mutation{doubtIgnoresCut}},
 	{"anchors", model{budget: newBudget(2, 0), hasAnchors: true}, anchorMutations},
 	{"damaged disks", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true}, []mutation{damagedSourceIsMergedLast}},
 	{"destroyed terms", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true, damageDestroysTerms: true}, []mutation{destroyedTermIsTrusted}},

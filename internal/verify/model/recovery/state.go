@@ -199,6 +199,8 @@ type site struct {
 	// isOld is set from a restart on a backup until the group is confirmed or replaced. wasRestored stays set.
 	isOld, wasRestored  bool
 	isRecoveryRequested bool
+	// wasRestoredToBeforeCut means that a backup did not show the cut in which its site was restored.
+	wasRestoredToBeforeCut bool
 	// grantedSteps were final only by a grant of this site.
 	grantedSteps stepSet
 	// hasRetired means that the empty group needs no proof that the peer covers it.
