@@ -111,3 +111,22 @@ func TestFloodGets429OnlyWhileAnotherTenantsStepsAreSlow(t *testing.T) {
 		require.NotZero(t, stepCount.Load())
 	})
 }
+
+func TestEmptyListsWithAHighLimitAreNoFlood(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		target := history.Target{Tenant: "other", Site: "a", Node: "a1"}
+		s.InjectFaults("delay a b 100ms")
+		for range 3 {
+			var requests sync.WaitGroup
+			for range 12 {
+				requests.Go(func() {
+					list := s.Recorder.ListEnvelopes(t.Context(), target, s.Recorder.NewID(), client.ListQuery{Limit: 1000, ExternalID: "absent"})
+					assert.True(t, list.IsSuccess(), list.String())
+				})
+			}
+			requests.Wait()
+			// The delay makes this step of another tenant slow.
+			s.CreateEnvelope("a1")
+		}
+	}, useFourShards)
+}

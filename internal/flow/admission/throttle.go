@@ -39,7 +39,14 @@ func (t *Throttle) chargeAndWait(ctx context.Context, account Account, cost int6
 	return clock.Sleep(ctx, delay)
 }
 
-// RefundCost returns the unused part of an estimate.
+// SettlePage follows AdmitCost for a page of a list or of the feed.
+func (t *Throttle) SettlePage(tenant ids.Tenant, estimatedCost, actualCost int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.rule.refillBalance(time.Now(), tenant).settlePage(estimatedCost, actualCost)
+}
+
+// RefundCost returns the unused part of the estimate for a download or an upload.
 func (t *Throttle) RefundCost(account Account, cost int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

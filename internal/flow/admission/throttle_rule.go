@@ -37,6 +37,8 @@ const (
 type tenantBalance struct {
 	balances               [classCount]float64
 	refillTime, excessTime time.Time
+	// readBalance is the balance of ClassBulk by the rows that were read, without the limits of the pages in progress.
+	readBalance float64
 }
 
 // throttleRule limits the tenants that exceed their allowances while the steps of other tenants are slow. A Limiter
@@ -70,7 +72,7 @@ func (r *throttleRule) refillBalance(now time.Time, id ids.Tenant) *tenantBalanc
 	}
 	elapsedSeconds := now.Sub(tenant.refillTime).Seconds()
 	for class := range classCount {
-		tenant.addBalance(class, r.getRate(class)*elapsedSeconds)
+		tenant.addAllowance(class, r.getRate(class)*elapsedSeconds)
 	}
 	tenant.refillTime = now
 	return tenant
@@ -80,6 +82,23 @@ func (t *tenantBalance) addBalance(class Class, amount float64) {
 	t.balances[class] = min(t.balances[class]+amount, allowances[class].perSecond)
 }
 
+func (t *tenantBalance) addAllowance(class Class, amount float64) {
+	if t.addBalance(class, amount); class == ClassBulk {
+		t.readBalance = min(t.readBalance+amount, allowances[class].perSecond)
+	}
+}
+
+// isExceededBy also needs rows that were read, because pages with a high limit can be empty.
+func (t *tenantBalance) isExceededBy(class Class, cost int64) bool {
+	return t.balances[class] < float64(cost) && (class != ClassBulk || t.readBalance < allowances[class].perSecond/2)
+}
+
+// settlePage replaces the estimatedCost that chargeCost took for a page by its actualCost.
+func (t *tenantBalance) settlePage(estimatedCost, actualCost int64) {
+	t.addBalance(ClassBulk, float64(estimatedCost-actualCost))
+	t.readBalance = max(t.readBalance-float64(actualCost), 0)
+}
+
 // chargeCost returns the time until the earlier costs of account are paid. It charges nothing if it refuses.
 func (r *throttleRule) chargeCost(now time.Time, account Account, cost int64, mayRefuse bool) (delay time.Duration, isRefused bool) {
 	tenant := r.refillBalance(now, account.Tenant)
@@ -87,7 +106,7 @@ func (r *throttleRule) chargeCost(now time.Time, account Account, cost int64, ma
 	if r.rateFactor == 0 {
 		*balance = max(*balance, 0)
 	}
-	if *balance < float64(cost) {
+	if tenant.isExceededBy(account.Class, cost) {
 		r.excessTime, tenant.excessTime = now, now
 	}
 	delay = time.Duration(max(-*balance, 0) / r.getRate(account.Class) * float64(time.Second))
@@ -102,7 +121,7 @@ func (r *throttleRule) chargeCost(now time.Time, account Account, cost int64, ma
 func (r *throttleRule) recordStep(now time.Time, id ids.Tenant, latency time.Duration) {
 	tenant := r.refillBalance(now, id)
 	for class := range classCount {
-		tenant.addBalance(class, allowances[class].perStep)
+		tenant.addAllowance(class, allowances[class].perStep)
 	}
 	if now.Sub(tenant.excessTime) <= floodExpiry {
 		return

@@ -26,12 +26,13 @@ func (s *Service) startFanOut(ctx context.Context, tenant ids.Tenant, rowLimit i
 	}
 	permit, err := controller.Pages.AcquirePermit(ctx, account, cost)
 	if err != nil {
+		controller.Throttle.SettlePage(tenant, cost, 0)
 		return nil, err
 	}
 	releasePermit := permit.ReleaseWithin(maxPageHoldTime)
 	return func(rowCount int) {
 		releasePermit()
-		controller.Throttle.RefundCost(account, int64(max(rowLimit-rowCount, 0)*admission.RowCost))
+		controller.Throttle.SettlePage(tenant, cost, cost-int64(max(rowLimit-rowCount, 0)*admission.RowCost))
 	}, nil
 }
 
