@@ -68,6 +68,8 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | IC1 | fixed | `TestSecondOperatorDirectoryRetiresExactlyTheEarlierKeys` | [retired-key-returns](bugs/retired-key-returns.md) |
 | IC2 | fixed | `TestSecondOperatorDirectoryRetiresExactlyTheEarlierKeys` | [retired-key-returns](bugs/retired-key-returns.md) |
 | IC3 | fixed | `TestSiteWithUnwritableFileGroupsIsFencedUntilItsRepair` | [replicas-share-a-host](bugs/replicas-share-a-host.md) |
+| IC4 | fixed | `TestRequestThatWaitedForTheThrottleIsRefusedBeforeItsTimeout`, `TestInjectedFloodIsRefusedAndPassesTheChecks` | [tenant-floods](tenant-floods.md#corrections) |
+| IC5 | fixed | `TestEmptyListsWithAHighLimitAreNoFlood` | [tenant-floods](tenant-floods.md#corrections) |
 | EE7 | fixed | `TestRetirementCoversKeysThatAnEarlierReleaseReplaced`, `TestRetirementCoversEarlierKeysInAnyOrder` | [retired-key-returns](bugs/retired-key-returns.md) |
 | OU3 | fixed | `TestMigrationKeepsAllDataOfTheFirstRelease` | [upgrade-after-going-back](bugs/upgrade-after-going-back.md) |
 | AV3 | assumption | `TestCreateWhoseClientLeftDuringAPauseIsNotApplied`, `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut`, `TestResumedSiteAbandonsAppendedCreateAndAcceptsNewKeys`, `TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes`, `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |

@@ -81,6 +81,26 @@ I found those causes by reading the code. For what remains I suspect elections: 
 Starved nodes stall in turn, so one can lose five rounds by chance: controls that need over 20 ms now prevent a verdict. The one verdict whose log I kept
 was for the witness, probably after its client had reset the connection. The silence now grows with the latency of the indirect ping, and by 1 s for the witness.
 
+## Thirty minutes without a fault
+
+One run of `66852cb`: `serafin dev --nodes-per-site 7`, and `serafin bench --rate 50 --file-size 1024 --duration 30m --audit`. The counts come from all logs, and from
+each node's metrics, read about once a second. **The machine was shared: the load average on 32 cores ranged from 4 to 289, with a median of 97.**
+
+| Event | Count |
+| --- | --- |
+| Actions acknowledged; failed; `single_site`; wrong answers | 89,384; 0; 0; 0 |
+| Verdicts that a node is slow, or changes of its readiness | 0 |
+| Verdicts on a site, or losses of the witness | 0 |
+| Verdicts that a running node is down | 4, in three episodes. Each was refuted within 0.22 s |
+| Changes of a shard's leader | At least 16, all in those episodes: 8 away from the node, and 8 back within 5 s |
+
+The verdict on slow nodes did not flap. The failure detector did, at load averages of about 270, 270 and 155. The first 23 minutes, at up to 226, had no event.
+I take starved processes to be the cause, but did not trace them. The longest action took 4.6 s. No metric counts elections, so the last row comes from
+`serafin_shards_led`, and misses changes that cancel between two readings.
+
+The load makes the run harsher than a healthy cluster for the failure detector. For slow-node verdicts it can be milder, since slow controls prevent a verdict.
+So the run does not replace one on idle, separate machines with large files. After 12 minutes, the preallocated tails of closed log files were freed to save disk space.
+
 ## What the VMs corrected
 
 - A returned node flapped at the other site. I take the cause to be old ballots, which connections in retransmission backoff delivered after the withdrawal. Ballots now have sequence numbers.

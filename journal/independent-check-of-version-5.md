@@ -34,7 +34,7 @@ average was 30 to 200 on 32 cores. So it judged no latency. Its scripts and its 
 | Upgrade | A dead node at each site throughout | Version 5 once their decommissions began; all 72 seals |
 | `strict` | The recorded runs below, with that value in each repeat at the other site | No second envelope in 6 runs |
 
-Another model, which wrote none of these fixes, checked the rest. The throttling of tenants got no attempt.
+Another model, which wrote none of these fixes, checked the rest.
 
 | Fix | Attempt | Result |
 | --- | --- | --- |
@@ -81,6 +81,45 @@ On `18c8e6e`: 7 runs, 102,660 operations, 174 faults and no violation.
 
 Both runs with power cuts needed `site recover`, without the flag, and then had every step. One had the only warnings: 28 answers 503 and 4 incomplete lists while
 envelopes were doubted. No run had a `single_site` receipt or a 429 that its faults do not explain. A power cut here is a kill that invalidates the anchor files; it drops no unsynced write.
+
+## Throttling of tenants
+
+A third model tried it on `66852cb`, with its own HTTP client: 2 x 3 nodes, 6 s per flood, one run unless noted. The other tenant sent about 125 creates and views and 6 lists a second.
+The load average was 13 to 80, so the target for the p99 was not judged. **The other tenant got no error and no `single_site` receipt in any run.**
+
+| Flood | Its answers |
+| --- | --- |
+| 64 readers of the feed, or of lists (three runs); 96 uploaders of 900 KiB; 24 of 4 MiB | The excess got 429 with `Retry-After: 1`, at a median of at most 3 ms |
+| 40 bulk sends at one node | 429 beyond the tenant's share, at once |
+| 128 downloaders of 400 KiB | No 429 |
+| 256 clients that ask for absent files, absent envelopes or empty lists of one row | **No 429.** They cost little or nothing of a rate. The empty lists raised the other tenant's median from 33 to 61 ms |
+| 600 stalled bodies: uploads of 1 MB, of 100 MB, or JSON of 1 MB | All held; 512 held and the rest refused at once; 429 after 2 s |
+| 300 clients that do not read their pages; 200 long polls | No effect |
+| Polls, lists, downloads and bulk sends that disconnect within 60 ms, 10,549 in all | No permit or memory stayed in use, and 1,000 polls and 4 bulk sends were then admitted |
+| A lone tenant: 64 list readers or 1,000 long polls at one node | No 429. With 200 list readers the wait exceeds 2 s, and the documented 429 follows |
+
+Two of 70,975 random envelope ids got 503 `envelope_missing`, as the [16-bit check value](issued-ids.md) predicts.
+The check found [IC4 and IC5](tenant-floods.md#corrections). The tester fixed both, and nobody else has checked those fixes.
+
+The same tester found two more defects:
+
+- A site that is restored to a time after it had detached, with no grant and no private envelope, had no doubt. A forgotten create's file answered 404, a list without it was complete, and
+  a strict repeat made a second envelope. This is RD7 in the [list of bugs](bugs.md). After its fix, the same steps gave 503 twice, and an incomplete list.
+- The log lines of internal errors and refusals had neither the answer's `X-Request-Id` nor the client's. They now have both.
+
+## Faults of `serafin check`
+
+Slow nodes, two failed machines and the rebuild of a site were there. Floods of one tenant and staggered boots are new. A slow disk is still absent.
+
+The command did not run `site recover` for a site that is `in_sync` with doubted envelopes; `TestInjectorDetectsDoubtedEnvelopesOfSiteInSync` failed before the fix.
+It now reads the findings. It still runs the command only if the faults allow that wait, so a needless doubt is not hidden.
+
+| Seeds | Nodes per site | Operations | Faults | Floods | Violations | Missed time limits |
+| --- | --- | --- | --- | --- | --- | --- |
+| 101 to 105, `--rate 60` | 3 | 258,916 | 313 | 20 | 0 | 0 |
+| 201 to 203, `--rate 40 --partition-sites=false` | 7 | 115,332 | 79 | 4 | 0 | 4, at load averages of up to 289: two late `single_site` answers, and two statuses that lacked a running node |
+
+Seed 203 had a staggered boot. No run is known to have drawn the gap of 40 s.
 
 ## Review of changed tests
 

@@ -37,6 +37,23 @@ The throttle and the page permits were measured only together.
 
 The p99 stays within 1.3 times the idle one. Equal feed reads share one read, and 16 uploaders over six nodes queue for less than 1 s, so those floods wait instead of getting 429.
 
+## Corrections
+
+An [independent check](independent-check-of-version-5.md#throttling-of-tenants) found two defects.
+
+**IC4: 503 instead of 429.** An upload waited up to 1 s for its rate and then up to 3 s for a permit, which exceeds its timeout of 3.8 s. The 3 s now include the request's earlier waits.
+`TestInjectedFloodIsRefusedAndPassesTheChecks` failed 4 of 30 runs before, and none of 60 after.
+
+**IC5: empty pages counted as a flood.** A page is charged its `limit` until it ends, so five concurrent lists with `limit=1000` marked their tenant as flooding, even if all were empty.
+That tenant got needless 429 answers, and its slow steps no longer throttled a real flood. The mark now also needs rows that were read, worth half of a second's allowance.
+A charge after the page was rejected by reasoning: a burst would be admitted whole, and its debt would block the tenant for many seconds. The cost of the fix is that the first burst of a
+real flood is not throttled. A page that is refused a permit now also gets its charge back.
+
+| 429 answers for the tenant's rate, in 6 s | Before | After |
+| --- | --- | --- |
+| For 64 list readers, beside a signer that sends six empty lists to each node every 2 s | 0, 0, 0 | 2,457, 2,302, 2,211 |
+| For 30 concurrent empty lists a second, while delayed nodes slow another tenant | 36 | 0 |
+
 ## Costs and limits
 
 - The flood loses 50 to 95% of its throughput. The signers' p99 beside downloads suggests that the floor is lower than it need be.
