@@ -108,6 +108,9 @@ func testMetrics(f *fixture, envelopeID string) {
 	metrics := scrapeMetrics()
 	require.Equal(t, strings.Count(before, "\nserafin_"), strings.Count(metrics, "\nserafin_"), "the number of series")
 	require.Contains(t, metrics, `serafin_http_requests_total{code="405",method="OTHER",node="a3",route="/healthz",site="a"} 21`)
+	for _, series := range []string{`received_messages_total\{method="RaftFrame"`, `received_bytes_total\{method="RaftFrame"`, `sent_batches_total\{channel="raft"`} {
+		require.Regexp(t, `serafin_rpc_`+series+`.*\} [1-9]`, metrics)
+	}
 	require.NotContains(t, metrics, personalMarker)
 	require.NotContains(t, metrics, envelopeID)
 

@@ -89,8 +89,10 @@ func (t *Transport) deliverReply(outbound *connection, received frame) {
 	call := outbound.takeCall(received.callID)
 	t.countLargeFrames(outbound.peer, received, call)
 	if call == nil {
+		t.traffic.countFrame(methodOther, received)
 		return
 	}
+	t.traffic.countFrame(call.method, received)
 	outbound.progress.answeredStartTime.Store(int64(call.startTime))
 	switch {
 	case received.kind == frameReply:
@@ -161,6 +163,7 @@ func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config, handshake *tc
 
 func (t *Transport) dispatchRequest(inbound *connection, received frame) {
 	t.countLargeFrames(inbound.peer, received, nil)
+	t.traffic.countFrame(received.method, received)
 	if t.isBlocked(inbound.peer, received.method) {
 		if received.callID != 0 {
 			inbound.hasDroppedCall.Store(true)

@@ -67,6 +67,7 @@ type Transport struct {
 	// commandDeadlineID tells the deadlines of this process from those of an earlier one.
 	commandDeadlineID uint64
 	peerTraffic       peerTrafficFlags
+	traffic           trafficCounters
 
 	mutex    sync.RWMutex
 	outbound map[route]*connection

@@ -124,6 +124,7 @@ func (t *Transport) runVersionedSession(s *session) error {
 			}
 		}
 	}
+	s.batchCount = &t.traffic.batchCounts[channel]
 	return t.runObservedSession(channel, s)
 }
 

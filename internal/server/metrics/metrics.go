@@ -16,6 +16,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/flow/admission"
+	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/server/api"
 	"serafin.example/store/internal/server/diagnostics"
 )
@@ -28,6 +29,7 @@ type Options struct {
 	Node       ids.NodeID
 	ShardCount int
 	Admission  *admission.Controller
+	GetTraffic func() transport.Traffic
 	// SampleNode is called once per scrape.
 	SampleNode func() (*diagnostics.NodeSample, error)
 	// CountUncoveredFileGroups is blob.Coverage.CountUncovered.
@@ -72,7 +74,7 @@ func New(options Options) *Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	prometheus.WrapRegistererWith(prometheus.Labels{"site": options.Node.GetSite().String(), "node": options.Node.String()}, registry).
-		MustRegister(r.requests, r.durations, r.stages.vector, r.refusals.vector, admissionCollector{options.Admission}, nodeCollector{options})
+		MustRegister(r.requests, r.durations, r.stages.vector, r.refusals.vector, admissionCollector{options.Admission}, trafficCollector{options.GetTraffic}, nodeCollector{options})
 	r.handler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{
 		ErrorHandling: promhttp.ContinueOnError, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	})

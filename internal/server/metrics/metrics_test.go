@@ -12,6 +12,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/timing"
 	"serafin.example/store/internal/flow/admission"
+	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/server/api"
 	"serafin.example/store/internal/server/diagnostics"
 )
@@ -21,7 +22,7 @@ var exampleUpload = api.Observation{
 }
 
 func newRegistry() *Registry {
-	return New(Options{Node: ids.NewNodeID(ids.SiteB, 2), Admission: admission.NewController(1), SampleNode: func() (*diagnostics.NodeSample, error) { return nil, errors.New("timeout") }})
+	return New(Options{Node: ids.NewNodeID(ids.SiteB, 2), GetTraffic: new(transport.Transport).GetTraffic, Admission: admission.NewController(1), SampleNode: func() (*diagnostics.NodeSample, error) { return nil, errors.New("timeout") }})
 }
 
 func TestRequestMetricsOutliveAFailedSample(t *testing.T) {

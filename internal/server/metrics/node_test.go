@@ -10,12 +10,13 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/flow/admission"
+	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/server/diagnostics"
 )
 
 func scrapeSample(t *testing.T, sample *diagnostics.NodeSample) string {
 	registry := New(Options{
-		Node: ids.NewNodeID(ids.SiteB, 2), Admission: admission.NewController(1), SampleNode: func() (*diagnostics.NodeSample, error) { return sample, nil },
+		Node: ids.NewNodeID(ids.SiteB, 2), GetTraffic: new(transport.Transport).GetTraffic, Admission: admission.NewController(1), SampleNode: func() (*diagnostics.NodeSample, error) { return sample, nil },
 		CountUncoveredFileGroups: func(context.Context) int { return 7 },
 	})
 	response := httptest.NewRecorder()

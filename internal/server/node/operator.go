@@ -50,7 +50,7 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	})
 	registry := metrics.New(metrics.Options{
 		Node: n.process.Self, ShardCount: n.process.ShardCount, Admission: n.admission, SampleNode: diagnosis.SampleNode,
-		CountUncoveredFileGroups: n.files.Coverage.CountUncovered,
+		CountUncoveredFileGroups: n.files.Coverage.CountUncovered, GetTraffic: n.transport.GetTraffic,
 	})
 	options.Verifier, options.GetSealKeys, options.ObserveRequest = n.keys.GetVerifier(), n.keys.GetSealKeys, registry.ObserveRequest
 	options.CheckDisks = n.checkShardDisks
