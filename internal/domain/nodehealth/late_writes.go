@@ -54,6 +54,22 @@ func (t *lateWriteTable) getLatency(now time.Time, node ids.NodeID) time.Duratio
 	return 0
 }
 
+func (t *lateWriteTable) listNodes(now time.Time) (nodes []ids.NodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for node, write := range t.writes {
+		if now.Sub(write.endTime) < lateWriteLifetime {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// ListNodesWithLateWrites returns the nodes for which GetLateWriteLatency is above 0, in no order.
+func (h *NodeHealth) ListNodesWithLateWrites() []ids.NodeID {
+	return h.lateWrites.listNodes(time.Now())
+}
+
 // RecordSiteWrite takes the latency of a write that node, of this site, answered at endTime.
 func (h *NodeHealth) RecordSiteWrite(endTime time.Time, node ids.NodeID, latency time.Duration) {
 	h.lateWrites.recordWrite(endTime, node, latency)

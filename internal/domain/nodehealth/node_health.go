@@ -52,6 +52,7 @@ type NodeHealth struct {
 	reasons       atomic.Pointer[map[ids.NodeID]Reason]
 	subscribers   syncutil.Subscribers
 	lateWrites    lateWriteTable
+	latePartners  latePartnerTable
 	callLatencies clock.DurationMean
 	readLoads     sync.Map // ids.NodeID to *atomic.Int64
 }

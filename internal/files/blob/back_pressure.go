@@ -1,7 +1,7 @@
 package blob
 
-// Background writes (backlog and handoff) avoid the nodes whose writes are late.
-// See journal/background-back-pressure.md.
+// Background writes (backlog and handoff) avoid the nodes whose writes are late. Live transfers do so while those are few.
+// See journal/background-back-pressure.md and journal/hedges.md.
 
 import (
 	"context"
@@ -20,10 +20,21 @@ func (e *environment) hasLateWrites(node ids.NodeID) bool {
 func (s *NodeSelector) selectWriteTargets(list []ids.NodeID, channel transport.Channel) (order nodeOrder, targetCount int) {
 	order = s.orderNodes(list)
 	targetCount = order.getWriteTargetCount()
-	if channel == transport.ChannelBulkBacklog && order.demoteNodes(s.hasLateWrites) {
+	if channel != transport.ChannelBulkBacklog {
+		s.demoteOutliers(&order)
+	} else if order.demoteNodes(s.hasLateWrites) {
 		targetCount = min(targetCount, writeQuorum)
 	}
 	return order, targetCount
+}
+
+// maxOutlierDivisor is the share of a site above which late nodes mean an overload, to which writes to substitutes would add.
+const maxOutlierDivisor = 3
+
+func (s *NodeSelector) demoteOutliers(order *nodeOrder) {
+	if late := s.options.Health.ListNodesWithLateWrites(); len(late) > 0 && len(late) <= len(s.options.GetSiteNodes())/maxOutlierDivisor {
+		order.demoteNodes(func(node ids.NodeID) bool { return slices.Contains(late, node) })
+	}
 }
 
 // demoteNodes moves the late nodes behind the other preferred ones, and reports whether one was a write target.

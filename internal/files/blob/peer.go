@@ -33,6 +33,7 @@ type PeerReplicator struct {
 
 	fetches, pushes flightTable
 	resender        resender
+	crossingHedges  hedgePolicy
 	// peerPins holds the files that were recently confirmed as durable and pinned at the peer site.
 	peerPins recentTable
 

@@ -46,10 +46,14 @@ func (r pushRelay) pushOrRelay(ctx context.Context, file ids.FileInfo, push func
 	return nil
 }
 
+func encodeRelayedPush(file ids.FileInfo) []byte {
+	payload, _ := binary.Append(nil, binary.BigEndian, file) // The type has a fixed size.
+	return append(payload, relayPollFlag)
+}
+
 // pushThroughNeighbor counts the progress of the neighbor's flight as that of this node's flight.
 func (r pushRelay) pushThroughNeighbor(ctx context.Context, neighbor ids.NodeID, file ids.FileInfo) error {
-	payload, _ := binary.Append(nil, binary.BigEndian, file) // The type has a fixed size.
-	payload = append(payload, relayPollFlag)
+	payload := encodeRelayedPush(file)
 	// No score takes a call on this channel, whose latency is that of the link.
 	message := transfer.Message{Node: neighbor, Channel: transport.ChannelBulkBacklog, Method: methodRelayPush, Timeout: peerCallTimeout}
 	state := r.pushes.findFlight(file.Key)

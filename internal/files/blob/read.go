@@ -167,7 +167,7 @@ func (c *QuorumClient) executeReads(ctx context.Context, channel transport.Chann
 	var running sync.WaitGroup
 	for node, reads := range plan {
 		readBatch := func() {
-			if err := c.readFromNode(ctx, node, channel, reads); errors.Is(err, transfer.ErrUnresponsive) {
+			if err := c.readWithHedge(ctx, node, channel, reads); errors.Is(err, transfer.ErrUnresponsive) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				silentNodes = append(silentNodes, node)

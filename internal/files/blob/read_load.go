@@ -24,6 +24,7 @@ func (r *chunkRead) estimateSize() int64 {
 // orderReadNodes is orderNodes, but starts with the preferred replica that has the least read load. This node has none.
 func (s *NodeSelector) orderReadNodes(list []ids.NodeID) nodeOrder {
 	order := s.orderNodes(list)
+	s.demoteOutliers(&order)
 	for index := 1; index < order.preferredCount && isReplica(list, order.nodes[index]); index++ {
 		if s.options.Health.GetReadLoad(order.nodes[index]).Load() < s.options.Health.GetReadLoad(order.nodes[0]).Load() {
 			order.nodes[0], order.nodes[index] = order.nodes[index], order.nodes[0]

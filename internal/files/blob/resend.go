@@ -55,7 +55,7 @@ func (p *PeerReplicator) resendLostWrites(dueTime time.Time) {
 	uploads = slices.DeleteFunc(uploads, func(upload *Upload) bool {
 		first := upload.peerWrite
 		switch {
-		case upload.isAbandoned.Load():
+		case upload.isAbandoned.Load(), first.IsSuperseded():
 		case canResend && (first.IsLost() || p.waitsForDegradedPartner(upload, partner)):
 			p.startResend(upload.FileInfo)
 			first.MarkSuperseded()

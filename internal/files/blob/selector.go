@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/files/transfer"
+	"serafin.example/store/internal/net/transport"
 )
 
 // NodeSelector chooses the nodes that a transfer uses, at this site and at the peer site.
@@ -80,7 +82,7 @@ func (s *NodeSelector) selectPartner(excluded []ids.NodeID) (ids.NodeID, error) 
 		switch {
 		case slices.Contains(excluded, node):
 		case s.isPreferred(node):
-			return node, nil
+			return s.replaceLatePartner(node, excluded), nil
 		case fallback == 0 || s.options.Health.GetState(node) < s.options.Health.GetState(fallback):
 			fallback = node
 		}
@@ -89,6 +91,43 @@ func (s *NodeSelector) selectPartner(excluded []ids.NodeID) (ids.NodeID, error) 
 		return 0, errors.New("no node of the peer site is configured")
 	}
 	return fallback, nil
+}
+
+// sparePartnerCount nodes share the files of a late partner, so that none gets twice its share.
+const sparePartnerCount = 2
+
+// listSparePartners returns the usable nodes among those that follow partner. It opens their connections,
+// and omits a node until then, since a handshake takes longer than most late files.
+func (s *NodeSelector) listSparePartners(partner ids.NodeID) (spares []ids.NodeID) {
+	partners := s.options.GetPeerNodes()
+	for offset := 1; offset <= min(sparePartnerCount, len(partners)-1); offset++ {
+		node := partners[(slices.Index(partners, partner)+offset)%len(partners)]
+		if !s.isPreferred(node) || s.options.Health.IsLatePartner(node) {
+			continue
+		}
+		s.options.Transport.PrepareConnection(node, transport.ChannelBulk)
+		if s.options.Transport.PrepareConnection(node, transport.ChannelBulkWrite) {
+			spares = append(spares, node)
+		}
+	}
+	return spares
+}
+
+func (s *NodeSelector) avoidPartner(partner ids.NodeID, lateness time.Duration) {
+	s.options.Health.RecordLatePartner(partner, lateness)
+	s.listSparePartners(partner)
+}
+
+// replaceLatePartner returns partner, unless it is late and a spare one is not.
+func (s *NodeSelector) replaceLatePartner(partner ids.NodeID, excluded []ids.NodeID) ids.NodeID {
+	if !s.options.Health.IsLatePartner(partner) {
+		return partner
+	}
+	spares := slices.DeleteFunc(s.listSparePartners(partner), func(node ids.NodeID) bool { return slices.Contains(excluded, node) })
+	if len(spares) == 0 {
+		return partner
+	}
+	return spares[rand.IntN(len(spares))]
 }
 
 // tryPartners runs attempt with one partner after another until it succeeds. Silent partners are tried

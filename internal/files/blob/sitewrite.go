@@ -60,6 +60,8 @@ type siteWrite struct {
 	holder                   ids.NodeID
 	isFinished, isRepetition bool
 	timer                    *time.Timer
+	// hedgeTime is when the write becomes late. It is zero if the write may not hedge, or has done so.
+	hedgeTime time.Time
 	// waiters are called when the write has stopped.
 	waiters []func()
 }
@@ -144,6 +146,8 @@ func (c *QuorumClient) writeToSite(ctx context.Context, key ids.FileKey, data []
 
 func (w *siteWrite) isRetained() bool { return w.size <= transfer.InitialWindow }
 
+func (w *siteWrite) isLive() bool { return w.channel != transport.ChannelBulkBacklog }
+
 func (w *siteWrite) retainSegment(segment iobuffer.Shared) {
 	if w.size += int64(len(segment.Data)); w.isRetained() {
 		w.retained.AppendPart(segment)
@@ -182,7 +186,11 @@ func (w *siteWrite) Commit(ctx context.Context, last iobuffer.Shared, done func(
 		return
 	}
 	if len(w.streams) < w.order.upCount && w.isRetained() {
-		w.timer = time.AfterFunc(substituteDelay, w.replaceStalledNodes)
+		delay := substituteDelay
+		if lateLatency, isKnown := w.quorum.copyHedges.getLateLatency(w.size); isKnown && w.isLive() {
+			delay, w.hedgeTime = min(delay, lateLatency), w.startTime.Add(lateLatency)
+		}
+		w.timer = time.AfterFunc(delay, w.replaceStalledNodes)
 	}
 	w.mutex.Unlock()
 	for index, stream := range w.streams {
@@ -259,6 +267,9 @@ func (w *siteWrite) finishAndUnlock() {
 	err := w.outcome.getError(w.order.length)
 	if err == nil {
 		w.quorum.sitePins.addFile(ids.FileInfo{Key: w.key, Size: w.size}, w.stamp.epoch)
+		if w.isLive() && w.isRetained() {
+			w.quorum.copyHedges.recordTransfer(w.startTime, time.Now(), w.size)
+		}
 	}
 	w.stopAndUnlock()
 	// An earlier hint could arrive before the file is on the other nodes, and find nothing to repair.
@@ -281,7 +292,7 @@ func (w *siteWrite) reportResult(err error) {
 
 // replaceStalledNodes writes to a substitute if the nodes that still answer writes are no quorum. A
 // node that is merely slow still answers other writes, and a stalled substitute gets none, so a
-// saturated disk does not receive additional writes.
+// saturated disk receives no additional writes beyond the budget of hedges.
 func (w *siteWrite) replaceStalledNodes() {
 	w.mutex.Lock()
 	expectedCount, spareIndex := w.outcome.storedCount, -1
@@ -297,9 +308,19 @@ func (w *siteWrite) replaceStalledNodes() {
 	if !w.isFinished {
 		w.timer.Reset(transfer.GetCheckDelay(w.startTime))
 	}
-	if !w.isFinished && spareIndex >= 0 && expectedCount < placement.GetFileWriteQuorum(w.order.length) {
+	if !w.isFinished && spareIndex >= 0 && (expectedCount < placement.GetFileWriteQuorum(w.order.length) || w.reserveHedge(spareIndex)) {
 		w.addSubstituteAndUnlock(spareIndex)
 		return
 	}
 	w.mutex.Unlock()
+}
+
+// reserveHedge reports whether a late write may add order.nodes[spareIndex]. That node must be able to complete the quorum.
+func (w *siteWrite) reserveHedge(spareIndex int) bool {
+	now := time.Now()
+	if w.hedgeTime.IsZero() || now.Before(w.hedgeTime) || spareIndex >= w.order.preferredCount || w.outcome.storedCount == 0 || !w.quorum.copyHedges.reserveHedge(now, w.size) {
+		return false
+	}
+	w.hedgeTime = time.Time{}
+	return true
 }

@@ -18,11 +18,14 @@ import (
 // remoteCopies counts the copies of an upload on the other nodes of this site.
 type remoteCopies struct {
 	count atomic.Int32
+	// firstHolder is the ids.NodeID of the first copy, or 0.
+	firstHolder atomic.Uint32
 	// reportQuorum may be nil.
 	reportQuorum func()
 }
 
-func (c *remoteCopies) addCopy(ids.NodeID) {
+func (c *remoteCopies) addCopy(node ids.NodeID) {
+	c.firstHolder.CompareAndSwap(0, uint32(node))
 	if c.count.Add(1) == writeQuorum && c.reportQuorum != nil {
 		c.reportQuorum()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
@@ -22,7 +23,8 @@ type Call struct {
 	reply    []byte
 	err      error
 	// superseded is closed by MarkSuperseded.
-	superseded chan struct{}
+	superseded   chan struct{}
+	isSuperseded atomic.Bool
 	// stream is the stream to the peer site that the call commits, or nil.
 	stream *Stream
 }
@@ -56,8 +58,15 @@ func (c *Call) IsFinished() bool {
 	}
 }
 
-// MarkSuperseded makes WaitForReply return ErrSuperseded until the call ends. It may be called once.
-func (c *Call) MarkSuperseded() { close(c.superseded) }
+// MarkSuperseded makes WaitForReply return ErrSuperseded until the call ends.
+func (c *Call) MarkSuperseded() {
+	if !c.isSuperseded.Swap(true) {
+		close(c.superseded)
+	}
+}
+
+// IsSuperseded reports whether MarkSuperseded has been called.
+func (c *Call) IsSuperseded() bool { return c.isSuperseded.Load() }
 
 // IsLost reports whether the call has failed, or waits for a node that is unresponsive or suspect.
 func (c *Call) IsLost() bool {

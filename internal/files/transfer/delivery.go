@@ -86,8 +86,8 @@ func (e *deliveryEstimator) recordRoundTrip(roundTrip time.Duration) {
 }
 
 // BeginEstimatedCommit is BeginCommit. lag is the expected transfer time of the stream and of the writes
-// queued ahead of it, beyond storeAllowance.
-func (s *Stream) BeginEstimatedCommit(ctx context.Context, last iobuffer.Shared) (call *Call, lag time.Duration) {
+// queued ahead of it, beyond storeAllowance. onEnd takes the error of the call, and must not block.
+func (s *Stream) BeginEstimatedCommit(ctx context.Context, last iobuffer.Shared, onEnd func(error)) (call *Call, lag time.Duration) {
 	call, estimator := s.links.newCall(s.message.Node), &s.link.delivery
 	call.stream = s
 	s.link.mutex.Lock()
@@ -109,6 +109,7 @@ func (s *Stream) BeginEstimatedCommit(ctx context.Context, last iobuffer.Shared)
 		if err == nil {
 			estimator.recordWrite(time.Since(call.startTime), queuedBytes)
 		}
+		onEnd(err)
 		call.finish(reply, err)
 	})
 	return call, estimator.estimateLag(queuedBytes)
