@@ -27,6 +27,9 @@ type stream struct {
 	timer        *time.Timer
 	segments     []segment
 	readDeadline time.Time
+	// unsent holds the data that waits for a capped interface. Its first quantum is in that interface while isTransmitting.
+	unsent         [][]byte
+	isTransmitting bool
 
 	isBulk, isWriterClosed, isReaderClosed bool
 }
@@ -45,10 +48,18 @@ func (s *stream) wakeReader() {
 }
 
 func (s *stream) sendSegment(data []byte) {
-	if s.isReaderClosed {
-		return
+	switch {
+	case s.isReaderClosed:
+	case s.isCapped():
+		s.queueSegment(bytes.Clone(data))
+	default:
+		s.startTransit(bytes.Clone(data))
 	}
-	s.segments = append(s.segments, segment{bytes.Clone(data), time.Now().Add(s.network.drawDelay(s.from, s.to))})
+}
+
+// startTransit takes over data.
+func (s *stream) startTransit(data []byte) {
+	s.segments = append(s.segments, segment{data, time.Now().Add(s.network.drawDelay(s.from, s.to))})
 	if len(s.segments) == 1 {
 		s.changed.Broadcast()
 	}
@@ -62,7 +73,7 @@ func (s *stream) closeWriter() {
 }
 
 func (s *stream) closeReader() {
-	s.isReaderClosed, s.segments = true, nil
+	s.isReaderClosed, s.segments, s.unsent = true, nil, nil
 	delete(s.network.streams, s)
 	s.changed.Broadcast()
 }
@@ -85,7 +96,11 @@ func (s *stream) readBytes(buffer []byte) (int, error) {
 		if !wakeTime.IsZero() && !wakeTime.After(now) {
 			return 0, &net.OpError{Op: "read", Net: "tcp", Err: os.ErrDeadlineExceeded}
 		}
-		switch next := s.findDeliverable(); {
+		next := s.findDeliverable()
+		if pause := max(s.from.getRemainingPause(now), s.to.getRemainingPause(now)); next != nil && next.arrivalTime.Sub(now) < pause {
+			next.arrivalTime = now.Add(pause)
+		}
+		switch {
 		case next == nil:
 		case next.arrivalTime.After(now):
 			if wakeTime.IsZero() || next.arrivalTime.Before(wakeTime) {

@@ -29,9 +29,12 @@ type Host struct {
 	network    *Network
 	name, site string
 
-	isClosed  bool
-	silence   Silence
-	sendDelay time.Duration
+	isClosed bool
+	silence  Silence
+	// limits have applied since limitsTime.
+	limits          Limits
+	limitsTime      time.Time
+	egress, ingress interfaceQueue
 }
 
 // NewHost adds a host. An empty site makes it a client, which is near every site.
@@ -45,11 +48,6 @@ func (h *Host) isSilentTo(other *Host) bool {
 	return h.silence == SilentToAllSites && other.site != "" || h.silence == SilentToOtherSites && h.isRemote(other)
 }
 
-// SetSendDelay adds delay to all bytes that the host sends.
-func (h *Host) SetSendDelay(delay time.Duration) {
-	h.network.changeState(func() { h.sendDelay = delay })
-}
-
 // CloseSockets closes the host's sockets, and makes it unable to open others. A later call only changes silence.
 func (h *Host) CloseSockets(silence Silence) {
 	n := h.network
@@ -59,9 +57,9 @@ func (h *Host) CloseSockets(silence Silence) {
 			p.changed.Broadcast()
 		}
 		for s := range n.streams {
-			if s.from == h && silence == SilentToAllSites && s.isStalled() {
+			if s.from == h && silence == SilentToAllSites && (s.isStalled() || len(s.unsent) > 0) {
 				// The stalled bytes were in the memory of the sender.
-				s.segments, s.isWriterClosed = nil, false
+				s.segments, s.unsent, s.isWriterClosed = nil, nil, false
 			}
 			if s.from == h {
 				s.closeWriter()

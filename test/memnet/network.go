@@ -1,5 +1,5 @@
-// Package memnet is an in-memory TCP network with delays and cuts, for testing/synctest. It opens no socket.
-// Its bandwidth and buffers are unlimited, so a write never blocks.
+// Package memnet is an in-memory TCP network with delays, caps and cuts, for testing/synctest. It opens no socket.
+// Its buffers are unlimited, so a write never blocks.
 package memnet
 
 import (
@@ -67,7 +67,7 @@ func (n *Network) changeState(change func()) {
 func (n *Network) isCut(from, to *Host) bool { return n.cuts[Route{from.name, to.name}] }
 
 func (n *Network) drawDelay(from, to *Host) time.Duration {
-	delay := baseDelay + rand.N(maxJitter) + n.delays[Route{from.name, to.name}] + from.sendDelay
+	delay := baseDelay + rand.N(maxJitter) + n.delays[Route{from.name, to.name}] + from.limits.SendDelay
 	if from.isRemote(to) {
 		delay += n.siteDelay
 	}

@@ -47,7 +47,7 @@ func transferByte(t *testing.T, sender, receiver net.Conn) (time.Duration, error
 func TestDelaysAddUp(t *testing.T) {
 	runFixture(t, func(t *testing.T, f fixture) {
 		f.DelayRoute(Route{"a1", "b1"}, 100*time.Millisecond)
-		f.dialer.SetSendDelay(200 * time.Millisecond)
+		f.dialer.SetLimits(Limits{SendDelay: 200 * time.Millisecond})
 		elapsed, err := transferByte(t, f.dialed, f.accepted)
 		require.NoError(t, err)
 		require.Equal(t, 300*time.Millisecond+testRTT/2, elapsed.Truncate(time.Millisecond))

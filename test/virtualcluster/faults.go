@@ -58,6 +58,8 @@ func (c *Cluster) ApplyFault(arguments ...string) error {
 			return err
 		}
 		return c.changeRoutes(words[1], words[2], isOneWay, func(route memnet.Route) { c.network.DelayRoute(route, delay) })
+	case len(arguments) > 3 && arguments[0] == "slow":
+		return c.limitInterfaces(arguments[1], arguments[2:])
 	case len(arguments) == 3 && slowdowns[arguments[0]] != nil:
 		delay, err := time.ParseDuration(arguments[2])
 		if err != nil {
@@ -143,7 +145,7 @@ func (m *machine) cutPower() error {
 func (m *machine) setSlowdown(delay time.Duration) error {
 	err := m.setSyncDelay(delay)
 	if err == nil {
-		m.process.host.SetSendDelay(delay)
+		m.process.host.SetLimits(memnet.Limits{SendDelay: delay})
 	}
 	return err
 }
