@@ -3,7 +3,7 @@ package memnet
 import "time"
 
 // quantumSize is the number of bytes that a stream sends through a capped interface before the next stream's turn.
-const quantumSize = 16 << 10
+const quantumSize = 1500
 
 // Limits describes the network interface of a host. The zero value is a healthy one.
 type Limits struct {

@@ -61,6 +61,8 @@ func TestActionsAvoidSlowNodes(t *testing.T) {
 		faults, slowNodes []string
 	}{
 		"delay":          {5, []string{"delay a1 a 25ms", "delay a1 b 25ms"}, []string{"a1"}},
+		"cap":            {5, []string{"slow a1 --bandwidth-mbit 4"}, []string{"a1"}},
+		"pauses":         {5, []string{"slow a1 --pause 400ms --period 500ms"}, []string{"a1"}},
 		"disk":           {3, []string{"slow-disk a1 100ms"}, []string{"a1"}},
 		"three machines": {7, []string{"slow a1 50ms", "slow-disk a4 100ms", "slow b3 50ms"}, []string{"a1", "a4"}},
 	} {
@@ -113,4 +115,16 @@ func TestNoNodeIsDegradedForShortStalls(t *testing.T) {
 			requireSteadyVerdicts(t, s, nil, 2*time.Second)
 		}
 	})
+}
+
+// A rise of the whole site's latency, as under a new load, causes examinations that use up each node's allowance.
+func TestSlowNodeIsFoundSoonAfterFalseAlarms(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		entryNodes := []string{"a1", "a2"}
+		s.InjectFaults("delay a a 5ms")
+		measureWrites(t, s, entryNodes, false, 4*time.Second)
+		s.InjectFaults("delay a1 a 50ms")
+		measureWrites(t, s, entryNodes, false, 1500*time.Millisecond)
+		require.Equal(t, []string{"a1"}, getDegradedNodes(s))
+	}, func(options *testcluster.Options) { options.NodesPerSite = 5 })
 }

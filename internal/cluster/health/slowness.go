@@ -29,6 +29,9 @@ const (
 	// A healthy node asks for one examination per examinationInterval on average, and for examinationBurst in a row.
 	examinationInterval = 3 * time.Second
 	examinationBurst    = 4
+	// That limit does not apply above escalationFactor times the latency that caused the last examination. Otherwise
+	// the false alarms after a rise of the load would delay a verdict by up to examinationInterval.
+	escalationFactor = 3
 	// A slow node's vote lasts slowVoteFactor times as long as one for a lost route, because a node can pass the probes once it has no load.
 	slowVoteFactor  = 5
 	recheckInterval = 3 * time.Second
@@ -67,12 +70,14 @@ func (m *Monitor) WatchSpeed(options SpeedOptions) {
 func (m *Monitor) runSlownessCheck(ctx context.Context, check slownessCheck) {
 	var latencies suspicion
 	var backoff voteBackoff
+	var examinedLatency time.Duration
 	examinations := rate.NewLimiter(rate.Every(examinationInterval), examinationBurst)
 	for startTime := time.Now(); clock.Sleep(ctx, sampleInterval) == nil; startTime = time.Now() {
-		isSuspicious := latencies.recordSample(check.takeLatency(time.Since(startTime) - sampleInterval))
-		if !isSuspicious || !m.shared.canBeExamined() || !examinations.Allow() {
+		latency := check.takeLatency(time.Since(startTime) - sampleInterval)
+		if !latencies.recordSample(latency) || !m.shared.canBeExamined() || !examinations.Allow() && latency <= escalationFactor*examinedLatency {
 			continue
 		}
+		examinedLatency = latency
 		if reason := check.examineSelf(ctx, ""); reason != "" {
 			m.holdSlowVote(ctx, check, reason, slowVoteFactor*backoff.startVote(clock.ReadClock()))
 			backoff.endVote(clock.ReadClock())
