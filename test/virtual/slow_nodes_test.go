@@ -61,7 +61,6 @@ func TestActionsAvoidSlowNodes(t *testing.T) {
 		faults, slowNodes []string
 	}{
 		"delay":          {5, []string{"delay a1 a 25ms", "delay a1 b 25ms"}, []string{"a1"}},
-		"cap":            {5, []string{"slow a1 --bandwidth-mbit 4"}, []string{"a1"}},
 		"pauses":         {5, []string{"slow a1 --pause 400ms --period 500ms"}, []string{"a1"}},
 		"disk":           {3, []string{"slow-disk a1 100ms"}, []string{"a1"}},
 		"three machines": {7, []string{"slow a1 50ms", "slow-disk a4 100ms", "slow b3 50ms"}, []string{"a1", "a4"}},
@@ -127,4 +126,14 @@ func TestSlowNodeIsFoundSoonAfterFalseAlarms(t *testing.T) {
 		measureWrites(t, s, entryNodes, false, 1500*time.Millisecond)
 		require.Equal(t, []string{"a1"}, getDegradedNodes(s))
 	}, func(options *testcluster.Options) { options.NodesPerSite = 5 })
+}
+
+func TestNodeWithACappedNetworkIsFound(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		s.InjectFaults("slow a1 --bandwidth-mbit 100")
+		s.CreateBacklog("a1", 10, 250_000)
+		s.WaitForStatus("a", "has a degraded node", func(status client.SiteStatus) bool { return status.NodesDegraded > 0 })
+		time.Sleep(time.Second) // The verdict reaches the other nodes later.
+		requireSteadyVerdicts(t, s, []string{"a1"}, time.Second)
+	})
 }
