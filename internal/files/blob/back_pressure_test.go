@@ -20,7 +20,7 @@ func markWritesLate(node *testNode, latency time.Duration, targets ...ids.NodeID
 	}
 }
 
-func TestOnlyBackgroundWritesAvoidLateReplicas(t *testing.T) {
+func TestLiveWritesAvoidLateReplicasOnlyWhileTheyAreFew(t *testing.T) {
 	c := newTestCluster(t, maxListLength)
 	list, node := c.siteNodes[ids.SiteA], c.getNode(ids.SiteA, 1)
 	requireTargets := func(channel transport.Channel, expected ...ids.NodeID) {
@@ -32,7 +32,7 @@ func TestOnlyBackgroundWritesAvoidLateReplicas(t *testing.T) {
 	requireTargets(transport.ChannelBulkBacklog, list[:replicaCount]...)
 	markWritesLate(node, time.Second, list[1])
 	requireTargets(transport.ChannelBulkBacklog, list[0], list[2])
-	requireTargets(transport.ChannelBulk, list[:replicaCount]...)
+	requireTargets(transport.ChannelBulk, list[0], list[2], list[3])
 	markWritesLate(node, time.Second, list[2])
 	requireTargets(transport.ChannelBulkBacklog, list[0], list[3])
 	requireTargets(transport.ChannelBulk, list[:replicaCount]...)
