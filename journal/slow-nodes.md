@@ -56,6 +56,8 @@ A shorter examination would also degrade a node for a single stall.
 
 A slow disk was measured only in virtual time: with 100 ms per sync on one node of three, the p99 returned to the healthy 34 ms, and the longest wait was under 0.7 s. So it did with two slow machines at one site of seven and one at the other.
 
+[Hedges](hedges.md) later shortened the waits before a verdict.
+
 Still waiting, by reading: an upload whose list has two degraded nodes, and calls to all nodes, such as the search for references behind a 404.
 
 ### Three machines at once

@@ -43,3 +43,12 @@ The first run of the test recovered unaided for that reason, because scenarios h
 not count, because its groups switch only while the sites replicate. So that command ends the fence, and writes can stall again until the node has been down for `replace_after` and its groups have switched.
 
 **Rejected.** With substitutes on the replicas' hosts, the loss of one host would take two nodes of a list, and every write would have to count hosts.
+
+**The stall of 30 s before the fence remains.** The fault model counts machines, and this site has three, two of them with a fault. Two further designs were rejected on paper:
+
+| Option | Why not |
+| --- | --- |
+| The site map adds a substitute on a dead node's host | Two nodes of the old list must first refuse its searches, or a stale search could report a stored file as absent. Only one is alive. |
+| Fence sooner | It buys the time with `single_site` answers. |
+
+Only lists of five with quorums by host would end the stall. The proofs of absence, of deletion and of a completed move all assume that any two nodes are a quorum, so the models would have to come first.

@@ -1,0 +1,82 @@
+# Files behind a slow node, before its verdict
+
+## Problem
+
+A [verdict](slow-nodes.md) takes over a second, and never comes for a machine that is only twice as slow, or for one slow route. With one node of five at 200 Mbit/s, the stages of the
+longest waits at other nodes showed two causes:
+
+- **The gate, for 500 to 560 ms.** The slow node's partner kept sending it every file. Each costs the slow node up to three further copies, so its queue grew.
+- **The slow node's leaderships.** Each of an action's messages waits in that queue.
+
+On 2 x 10 VMs, `66852cb` had waits of 2.4 s under that cap. Its log showed two more causes. Plain uploads waited 280 to 420 ms for the lookup that tells 201 from 200. And the verdict took 3.4 s.
+
+## Designs
+
+| Design | Rule |
+| --- | --- |
+| Spare partners | While a partner is late, new files go to the next two nodes of its site, if their connections are open and they are not late too. |
+| Hedged crossing | The first other node that has stored a late file sends it to its own partner. The queued rest of the first attempt is then discarded. |
+| Hedged copy | A late write that lacks one copy adds a substitute. |
+| Hedged read | A late read also asks another replica. |
+| Late replicas | Live writes and reads put a replica last whose [last write was late](background-back-pressure.md), while at most a third of the site is so. |
+| Lookup by quorum | An upload's lookup asks all five nodes at once, and ends when four certainly lack the file. Before, it omitted only one degraded node. |
+| Escalation | A node may exceed its allowance of examinations if its latency is three times that of the last one. |
+
+A transfer is late at 1.5 times the median of its kind and size, and at least 15 ms above it. A crossing is hedged a third later. The median follows an overload, so a slow link or disk makes few transfers late.
+
+**The hedge of a crossing does not leave the sender.** A sender cannot tell whether it or its partner is slow, and [on VMs it was the sender](moderately-slow-nodes.md#wrong-guesses-and-what-was-not-built).
+Sending late segments again would add to that queue, and two partners would have to assemble one file. The relayed push already existed, so no message is new. It asks before it sends over 256 KiB, which costs a round trip and saves the bytes of a needless hedge.
+
+**The budget** of each kind is 5% of its bytes. Unused credit decays in 10 s. A bucket of fixed size was rejected on paper: 8 MiB is 7 s of a 10 Mbit/s link. Spare partners add no bytes. Late replicas cost one further copy per bypassed write, hence the limit of a third.
+
+**A partner is late for four times its file's lateness,** and at most 1 s. With a fixed second and 5% of the files late, a node would never use its own partner, and the load would be uneven. This was not measured.
+
+## Each design alone
+
+In virtual time, 2 x 5 nodes got 100 creates and uploads of 60 KB per second, none at the slow node. Cells are the p99 of the 300 requests after the onset, in ms, in three runs. The healthy figure is 33.
+
+| Design | 16 Mbit/s, below the node's load | 40 Mbit/s | No network for 400 ms of 500 |
+| --- | --- | --- | --- |
+| None | 799, 843, 604 | 365, 347, 379 | 302, 370, 370 |
+| Spare partners | 81, 77, 72 | 51, 88, 50 | 272, 330, 254 |
+| Hedged crossing | 621, 732, 644 | 348, 362, 342 | 284, 285, 360 |
+| Hedged copy | 607, 695, 873 | 335, 338, 357 | 284, 336, 353 |
+| Late replicas | 822, 698, 692 | 379, 382, 345 | 370, 370, 380 |
+| Lookup by quorum | 569, 724, 580 | 402, 340, 472 | 284, 334, 284 |
+| All | 66, 76, 67 | 74, 47, 45 | 188, 187, 182 |
+| Longest wait with none | 979, 1,004, 742 | 481, 443, 399 | 397, 422, 405 |
+| With spare partners | 412, 475, 283 | 340, 560, 341 | 380, 380, 380 |
+| With all | 154, 154, 154 | 233, 155, 161 | 249, 382, 342 |
+
+**I expected the hedged crossing to matter most, and alone it gains almost nothing.** All files of a slow partner are late, and the budget covers one in twenty. Spare partners give most of the gain, and the hedges cover the few files that are already in flight.
+Late replicas show no gain here, where the node's sending side is full. They are kept for a node whose copies alone exceed its network, as 50 MB/s do at 200 Mbit/s on the VMs. That gain was not measured alone.
+
+The tests in `test/virtual/late_transfers_test.go` isolate the other cases:
+
+| Fault | Longest wait before, in ms | After |
+| --- | --- | --- |
+| The partner has 2 Mbit/s | 1,304 | 154 |
+| Two of five disks take 300 ms | 307 | 31 |
+| One node answers lookups after 300 ms | 254 | 31 |
+| A replica needs 100 ms for a download | 109 | 16 |
+
+A download rarely needs its hedge. Its lookup goes to two replicas, and the unanswered one counts as load, so the read avoids a node that answers late.
+
+`TestSlowNodeIsFoundSoonAfterFalseAlarms` fails without the escalation. A node's usual latency follows a new load only in about 13 s, and its false alarms meanwhile leave one examination per 3 s.
+That this delayed the verdict on the VMs is an inference: their logs omit false alarms.
+
+## On one machine
+
+BENCH
+
+## Tried and dropped
+
+A slow sender takes all its targets for stalled, and writes to both substitutes too. I suppressed that while most of its writes were slow. In virtual time, with clients that ignore `/readyz` and offer
+the node more than its cap, 13 to 15 of its 30 requests failed in place of 13 to 18, and the waits were the same.
+
+## Not solved
+
+- The slow node's own clients and its shards wait until the verdict. They cause the longest waits that remain.
+- Files over 1 MiB get no hedged crossing or copy. A crossing has one hedge, whose partner can be slow too.
+- Before the gate fetches a file, it still waits for the answer of a slow node of the list.
+- A hedge arrives about 80 ms after a timely file would have, so it cannot shorten a wait of 41 to 74 ms at the gate. Only spare partners can, and only separate machines can show by how much.
