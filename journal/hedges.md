@@ -67,7 +67,18 @@ That this delayed the verdict on the VMs is an inference: their logs omit false 
 
 ## On one machine
 
-BENCH
+`scripts/measure-slow-nodes` with 200 actions/s of 400 KB and the data in memory, on a machine of 32 cores. `66852cb` and all designs ran three times in turn, with two or three scenarios at once.
+Cells are ms. The healthy p99 was 72 to 77, except in the first run of `66852cb` (86 to 138), when the host was busy. No action failed or was `single_site`, and no other node was degraded.
+
+| Fault | p99 from 2 s on, before | After | Longest wait before | After |
+| --- | --- | --- | --- | --- |
+| One of five at 200 Mbit/s | 220, 77, 75 | 91, 84, 73 | 1,525, 1,123, 1,437 | 838, 933, 944 |
+| The same at 400 actions/s, and no client uses it | 76, 74, 75 | 75, 80, 74 | 1,175, 1,408, 1,298 | 648, 335, 1,003 |
+| One of five at 800 Mbit/s, which gets no verdict | 96, 83, 86 | 88, 84, 95 | 255, 123, 142 | 171, 146, 150 |
+| A cap and pauses at site a, and a delay at b; seven nodes | 373, 160, 79 | 174, 123, 84 | 2,107, 1,053, 1,416 | 1,998, 1,699, 1,518 |
+| All three at site a | 628, 947, 134 | 119, 118, 111 | 2,257, 3,646, 2,122 | 1,718, 1,838, 1,297 |
+
+**Three slow nodes still miss both targets.** At 800 Mbit/s nothing changes: that node has almost no queue, so its files are hardly late.
 
 ## Tried and dropped
 
