@@ -24,6 +24,7 @@ import (
 )
 
 const (
+	clientHostName    = "client"
 	defaultShardCount = 12
 	tokenLifetime     = 24 * time.Hour
 	// A loopback address needs no TLS on the API. No local cluster uses this subnet, in case a client lacks File.DialContext.
@@ -68,7 +69,7 @@ func Start(t *testing.T, options devcluster.Options, hostCount int) *Cluster {
 	}
 	c.File, err = clusterfile.Read(filepath.Join(configRoot, provision.OperatorDirectoryName, clusterfile.Name))
 	require.NoError(t, err)
-	clientHost := c.network.NewHost("client", "")
+	clientHost := c.network.NewHost(clientHostName, "")
 	c.File.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return clientHost.Dial(ctx, address) }
 	for _, m := range c.machines {
 		require.NoError(t, c.changeMachines(m.getName(), (*machine).startProcess))

@@ -94,14 +94,26 @@ func (c *Cluster) changeMachines(target string, change func(*machine) error) err
 	return err
 }
 
+// findHostNames also accepts clientHostName.
+func (c *Cluster) findHostNames(target string) (names []string, err error) {
+	if target == clientHostName {
+		return []string{target}, nil
+	}
+	machines, err := c.findMachines(target)
+	for _, m := range machines {
+		names = append(names, m.getName())
+	}
+	return names, err
+}
+
 func (c *Cluster) changeRoutes(fromTarget, toTarget string, isOneWay bool, change func(memnet.Route)) error {
-	senders, fromErr := c.findMachines(fromTarget)
-	receivers, toErr := c.findMachines(toTarget)
+	senders, fromErr := c.findHostNames(fromTarget)
+	receivers, toErr := c.findHostNames(toTarget)
 	for _, from := range senders {
 		for _, to := range receivers {
-			change(memnet.Route{From: from.getName(), To: to.getName()})
+			change(memnet.Route{From: from, To: to})
 			if !isOneWay {
-				change(memnet.Route{From: to.getName(), To: from.getName()})
+				change(memnet.Route{From: to, To: from})
 			}
 		}
 	}

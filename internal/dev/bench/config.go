@@ -5,8 +5,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
+	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/internal/domain/storeapi"
 )
 
@@ -21,6 +24,8 @@ const (
 // Options applies to every mode.
 type Options struct {
 	ClusterPath string `json:"-"`
+	// Cluster, if not nil, replaces the file at ClusterPath.
+	Cluster *clusterfile.File `json:"-"`
 	// Sites receive the requests. Empty means all.
 	Sites []string `json:"sites"`
 	// ExcludedNodes receive no requests.
@@ -46,6 +51,16 @@ func (o Options) validate() error {
 		checkRange("concurrency", o.Concurrency, 1, 1<<20),
 		checkRange("series-interval", o.getSeriesInterval(), 10*time.Millisecond, time.Hour),
 	)
+}
+
+// loadCluster returns a copy whose nodes and tokens the caller may change.
+func (o Options) loadCluster() (*clusterfile.File, error) {
+	if o.Cluster == nil {
+		return clusterfile.Read(o.ClusterPath)
+	}
+	cluster := *o.Cluster
+	cluster.Nodes, cluster.Tokens = slices.Clone(cluster.Nodes), maps.Clone(cluster.Tokens)
+	return &cluster, nil
 }
 
 func (o Options) getSeriesInterval() time.Duration { return cmp.Or(o.SeriesInterval, time.Second) }

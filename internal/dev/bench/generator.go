@@ -42,7 +42,7 @@ func newGenerator(ctx context.Context, options Options) (*generator, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	cluster, err := clusterfile.Read(options.ClusterPath)
+	cluster, err := options.loadCluster()
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +103,9 @@ func (g *generator) createClients(cluster *clusterfile.File) error {
 	if err != nil {
 		return err
 	}
-	options.Transport = &directTransport{tlsConfig: tlsConfig}
+	if cluster.DialContext == nil {
+		options.Transport = &directTransport{tlsConfig: tlsConfig}
+	}
 	options.ReadinessInterval = g.options.ReadinessInterval
 	options.VersionCacheSize = -1 // min_version would hide a stale read from the checks.
 	retryingClient, err := client.New(options)
