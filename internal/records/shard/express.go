@@ -6,8 +6,26 @@ import (
 	"serafin.example/store/internal/base/ids"
 )
 
-// maxExpressPieceSize is the size of steps after which an express copy continues in another call.
-const maxExpressPieceSize = 256 << 10
+const (
+	// maxExpressPieceSize is the size of steps after which an express copy continues in another call.
+	maxExpressPieceSize = 256 << 10
+	// maxPipelinedExpressSize is the size of an envelope's calls in flight from which a further step waits for one
+	// of them. Each call repeats the unconfirmed steps of the others, so that it is a copy by itself.
+	maxPipelinedExpressSize = 16 << 10
+)
+
+// expressFlight describes the calls in flight for one envelope.
+type expressFlight struct {
+	// sentVersion is where the latest call ends, and size is the sum over all calls.
+	sentVersion, size int
+	waiters           []expressWaiter
+}
+
+// expressWaiter is an operation that needs a confirmation up to version.
+type expressWaiter struct {
+	version int
+	resume  func(error)
+}
 
 // expressReplicator holds both ends of the express path, by which final steps and their files reach the
 // peer ahead of a backlog.
@@ -22,8 +40,8 @@ type expressReplicator struct {
 	confirmedVersions map[ids.EnvelopeKey]uint32
 	// generation rises whenever confirmedVersions becomes invalid, and with it the calls in flight.
 	generation uint64
-	// waiters has an entry for each envelope with a call in flight: the callbacks of the operations that wait for it.
-	waiters map[ids.EnvelopeKey][]func(error)
+	// flights has an entry for each envelope with a call in flight.
+	flights map[ids.EnvelopeKey]*expressFlight
 	// received holds copies whose files are here, until they are proposed.
 	received []receivedCopy
 }
@@ -40,8 +58,8 @@ func (x *expressReplicator) forgetConfirmations() {
 	x.generation++
 }
 
-// sendExpress sends the next piece of what the peer may lack of steps, unless a piece of the envelope is in flight.
-// The operation is evaluated again after that piece, whose confirmation counts even if the operation has ended.
+// sendExpress sends the next piece of what the peer may lack of steps, unless the calls in flight cover them or are too large.
+// The operation is evaluated again after the envelope's next reply, whose confirmation counts even if the operation has ended.
 func (x *expressReplicator) sendExpress(o *operation, key ids.EnvelopeKey, steps []historyStep) {
 	start := len(steps)
 	for start > int(x.confirmedVersions[key]) && !x.evaluator.isReplicated(steps[start-1].location) {
@@ -51,8 +69,11 @@ func (x *expressReplicator) sendExpress(o *operation, key ids.EnvelopeKey, steps
 		o.hasPushedFiles = true
 		x.evaluator.startPush(o.removeStagedFiles(getStepFiles(key, steps[start:])))
 	}
-	if waiters := x.waiters[key]; waiters != nil {
-		x.waiters[key] = append(waiters, x.operations.awaitSuccess(o, func() {}))
+	flight, waiter := x.flights[key], expressWaiter{len(steps), x.operations.awaitSuccess(o, func() {})}
+	if flight == nil {
+		flight = &expressFlight{}
+	} else if flight.sentVersion >= waiter.version || flight.size >= maxPipelinedExpressSize {
+		flight.waiters = append(flight.waiters, waiter)
 		return
 	}
 	request, end := x.buildPiece(key, steps, start)
@@ -60,21 +81,31 @@ func (x *expressReplicator) sendExpress(o *operation, key ids.EnvelopeKey, steps
 		x.operations.parkOperation(o)
 		return
 	}
-	if x.waiters == nil {
-		x.waiters = map[ids.EnvelopeKey][]func(error){}
+	if x.flights == nil {
+		x.flights = map[ids.EnvelopeKey]*expressFlight{}
 	}
-	x.waiters[key] = append(x.waiters[key], x.operations.awaitSuccess(o, func() {}))
-	generation := x.generation
+	generation, size := x.generation, request.SizeVT()
+	x.flights[key] = flight
+	flight.sentVersion, flight.size, flight.waiters = end, flight.size+size, append(flight.waiters, waiter)
 	x.callWithExpress(request, func(_ *Reply, err error) {
 		if err == nil && generation == x.generation {
 			x.recordConfirmation(key, uint32(end))
 		}
-		waiters := x.waiters[key]
-		delete(x.waiters, key)
-		for _, resume := range waiters {
-			resume(err)
+		if flight.size -= size; flight.size == 0 {
+			delete(x.flights, key)
 		}
+		flight.resumeWaiters(err)
 	})
+}
+
+// resumeWaiters starts with the highest version, whose piece then carries the steps of all others.
+func (f *expressFlight) resumeWaiters(err error) {
+	waiters := f.waiters
+	f.waiters = nil
+	slices.SortStableFunc(waiters, func(left, right expressWaiter) int { return right.version - left.version })
+	for _, waiter := range waiters {
+		waiter.resume(err)
+	}
 }
 
 // buildPiece returns the request for steps[start:end], or nil if storage no longer has those steps.
