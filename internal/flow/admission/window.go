@@ -34,7 +34,17 @@ type retainedPermit struct {
 	expiryTime time.Time
 }
 
-// updateWindowsLocked keeps pushes within the limit of Link while uploads wait for it.
+func (l *Limiter) getCostPerSecond() (total float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, rate := range l.costPerSecond {
+		total += rate
+	}
+	return total
+}
+
+// updateWindowsLocked keeps pushes within the limit of Link while uploads wait for it. Their window counts the
+// delivered uploads too, since all pushes begin at once when a site returns. See journal/site-return.md.
 func (c *Controller) updateWindowsLocked(now time.Time) (isActive bool) {
 	if c.isLinkSaturated.Load() {
 		c.saturatedIntervalCount.Add(1)
@@ -46,8 +56,9 @@ func (c *Controller) updateWindowsLocked(now time.Time) (isActive bool) {
 		retained.Release()
 		return true
 	})
-	link := c.Link.getState()
+	link, uploadRate := c.Link.getState(), c.Link.getCostPerSecond()
 	hasPushes := c.pushes.endInterval(func(usage intervalUsage) int64 {
+		usage.costPerSecond += uploadRate
 		if link.Queued > 0 {
 			return min(c.computeWindowLocked(usage, minPushWindow), max(link.Limit, minPushWindow))
 		}
