@@ -38,6 +38,15 @@ func (c *fileChecks) checkBeforeAppend(e *operationEvaluator, o *operation, targ
 	return c.verifyFiles(e, o, files)
 }
 
+// checkBeforeExpress does not wait for the peer's check of a signature, which needs the files that the express copy pushes.
+func (c *fileChecks) checkBeforeExpress(e *operationEvaluator, o *operation, key ids.EnvelopeKey, steps []historyStep) bool {
+	if !c.verifyFiles(e, o, c.findFilesToVerify(e, o, key, steps)) {
+		return false
+	}
+	c.startPeerCheck(e, o, key, steps)
+	return true
+}
+
 // checkBeforeReceipt also covers repeats, and losses that the peer's gate has found since the append.
 func (c *fileChecks) checkBeforeReceipt(e *operationEvaluator, o *operation, key ids.EnvelopeKey, steps []historyStep) bool {
 	if !c.verifyFiles(e, o, c.findFilesToVerify(e, o, key, steps)) || !c.awaitPeerCheck(e, o, key, steps) {

@@ -59,13 +59,14 @@ func (e *operationEvaluator) issueReceipt(o *operation, key ids.EnvelopeKey, ste
 		e.lease.waiters = append(e.lease.waiters, o.suspend())
 	case o.checkedVersion < version && e.machine.mayOweFiles(last):
 		e.ensureStepFiles(o, key, steps)
-	case !o.fileChecks.checkBeforeReceipt(e, o, key, steps):
-	case isTwoSite || e.peer.isAbsent:
+	case !isTwoSite && !e.peer.isAbsent:
+		if o.fileChecks.checkBeforeExpress(e, o, key, steps) {
+			e.express.sendExpress(o, key, steps)
+		}
+	case o.fileChecks.checkBeforeReceipt(e, o, key, steps):
 		e.operations.finishOperation(o, &Result{Receipt: &Receipt{
 			Origin: uint32(key.GetOrigin()), EpochMask: uint32(key.GetMask(o.key)), Version: version, Status: last.status, StepHash: last.hash[:], IsTwoSite: isTwoSite,
 		}})
-	default:
-		e.express.sendExpress(o, key, steps)
 	}
 }
 
