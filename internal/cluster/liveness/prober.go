@@ -53,6 +53,8 @@ type target struct {
 	hasRefused bool
 	// isSuspected is true if a probe other than a regular heartbeat is unanswered.
 	isSuspected bool
+	// isReported is true from a caller's report of a slow or failed call until the next reply.
+	isReported bool
 	// probeTick is the prober's tickCount at the last probe.
 	probeTick int
 	// remainingRetryTicks is the number of ticks at which an unreachable node is still probed.
@@ -161,7 +163,12 @@ func (p *prober) needsEveryTick() bool {
 func (p *prober) causesSweep(t, partner *target) bool {
 	overdueTicks := p.getOverdueTicks(t)
 	return t == partner && overdueTicks >= p.config.sweepTicks ||
-		p.config.isRemote && t.isSuspected && !t.isUnreachable && overdueTicks >= suspectSweepTicks
+		p.config.isRemote && !t.isUnreachable && (t.isSuspected && overdueTicks >= suspectSweepTicks || t.isReported && p.haveRepliesStopped())
+}
+
+// haveRepliesStopped reports whether no node of the peer site has answered any call for a tick more than the round trip.
+func (p *prober) haveRepliesStopped() bool {
+	return p.tickCount-p.congestion.lastReplyTick > p.roundTripTicks
 }
 
 // advanceTicks sends a heartbeat at the first tick of each period of heartbeatTicks on the wall clock.
@@ -275,6 +282,7 @@ func (p *prober) retryTarget(t *target) {
 // because its reply may have left before the failure.
 func (p *prober) reportFailure(node ids.NodeID) {
 	if t := p.byNode[node]; t != nil && !t.isUnreachable && t.pendingCount <= 1 {
+		t.isReported = true
 		p.sendProbe(t)
 	}
 }
