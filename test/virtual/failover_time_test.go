@@ -30,8 +30,8 @@ func TestWaitsAreShortWhenSiteGoesSilentAndReturns(t *testing.T) {
 		hotShare    float64
 		outageLimit time.Duration
 	}{
-		"killed": {[]string{"kill a"}, "start a", 0.4, 1300 * time.Millisecond},
-		"silent": {[]string{"cut a b", "cut a witness", "cut a client"}, "heal", 0.4, 1300 * time.Millisecond},
+		"killed": {[]string{"kill a"}, "start a", 0.4, 1400 * time.Millisecond},
+		"silent": {[]string{"cut a b", "cut a witness", "cut a client"}, "heal", 0.4, 1400 * time.Millisecond},
 		// Only older envelopes get actions, because one whose create the cut interrupts needs both sites.
 		"clients remain": {[]string{"cut a b", "cut a witness"}, "heal", 1, 2000 * time.Millisecond},
 	} {

@@ -433,6 +433,6 @@ func TestOneSlowCallPerNodeSetsTheTimeOfTheVerdict(t *testing.T) {
 		for index, caller := range s.listRunning(siteA) {
 			s.applyEvent(caller, func() { caller.reportFailure(s.sites[siteB][index]) })
 		}
-		s.requireWithin(770*ms+voteDelay, siteA, hasVerdict)
+		s.requireWithin(670*ms+voteDelay, siteA, hasVerdict)
 	}
 }
