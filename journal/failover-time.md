@@ -135,3 +135,24 @@ kill, from a slow shard call. The second node was probed only when a file call g
 
 The first two count from the start of `serafin fault`. The required silence is still 600 ms, but it starts earlier, so under load the shortest stall
 that gives a verdict has fallen by about 0.1 s too.
+
+## The timeline of a silent site
+
+In virtual time, with 3 nodes per site, a round trip of 30 ms and 200 to 300 actions/s:
+
+| Wait | ms | Needed? |
+| --- | --- | --- |
+| A shard call counts as slow, and its node is probed | 100 to 125 | A shorter time would probe on every slow commit. |
+| The other nodes are probed, if all of a node's calls go to one | 0 to 150 | No. A slow call now causes the sweep as soon as no node of that site has replied for a tick. |
+| Silence, in ticks of 50 ms | 1,000 to 1,050 | Yes: a stall of 1.1 s must give [no `single_site`](bugs/short-stall-gives-single-site.md). |
+| The witness is asked for a takeover by the peer, and the `Detach` commits | 31 | Yes. An answer from before the verdict could precede a pause of this site. |
+| The grant, and the `Takeover` commits | 32 | Yes. The grant names the committed `Detach`. |
+
+The client leaves the silent site after 750 ms, and the leases expire after 735, so neither adds anything. The earlier sweep alone took the longest wait from
+1,175 to 1,311 ms (6 runs) to 1,152 to 1,271 ms (about 40 runs). So 1.2 s is the floor itself, before any computation. Counting the silence from the last reply would gain 0.1 s,
+and was not built, because it shortens the stall that the store survives.
+
+**A site that only its clients reach** held each request until 2 s after its verdict, or for 3.4 s if the step was appended, although the peer had taken over after 1.2 s.
+The peer in turn held requests for envelopes that it lacks until 2 s after its verdict. Both now answer 503 as soon as no transition can help, and the client changes
+sites. For older envelopes the longest wait fell from 3.3 s, the end of that cut, to 1.18 to 1.37 s. The price: if such a cut ends within those seconds, a request that
+would have waited and succeeded is repeated. An envelope whose create was in flight at the cut, or whose next file was uploaded at the other site, still needs both sites.

@@ -91,3 +91,27 @@ every 500 ms, all at the same moment, while the node has had any use in the last
 | Before | 124 ms | 58 ms | 2.0 |
 | Unused leases renewed | 77 ms | 46 ms | 2.4 |
 | And the position from the report | 43 ms | 46 ms | 2.5 |
+
+## The release's regression
+
+`04f48ff` had a wait of 3.3 to 3.6 s at the return on one machine, against 0.4 s on `05315de`. On 2 x 10 machines at 500 actions/s of 400 KB, `66852cb`
+had 4.4 s after a cut of 15 s, and then a p99 of 600 to 3,400 ms for 12 s, against a healthy 230 (one run).
+
+`scripts/measure-outage` showed that the longest waits on one machine were all views of hot envelopes, and that they grew steadily until their shard attached.
+The other causes come from the load generator in virtual time, with a throwaway build that logged each push, each fetch and each request over 140 ms.
+
+| Cause | Change | Without it | With it |
+| --- | --- | --- | --- |
+| An envelope had [one express call in flight](bugs/express-copy-repeated.md). The oldest waiter sent the next, with only its own step. So an envelope got one step per round trip, and the hottest needed 72 per second. | The newest waiter sends for all. Calls of up to 16 KiB in all are pipelined. | 2,112 ms | 33 ms |
+| A signature waited for the peer's check of its files before it sent the express copy, which alone pushes them. The peer waited 150 ms for files in flight, or 1 s beyond its budget of fetches. | The check and the copy start together. The receipt needs both. | 249 to 323 ms | 133 to 247 ms |
+| The push window counted only pushes. It began at 256 KiB, one file, and grew only if a push took well under 250 ms. On a link without a limit, pushes queued for up to 360 ms. | It counts the delivered uploads too. | 433 ms; over 200 ms for 0.6 s | 412 ms; for 0.3 s |
+| A node pushed at most 2 MiB, five files, at a time. | 8 MiB. | 510 ms; for 0.4 s | The same |
+
+Each figure is the longest wait after the return in virtual time, with only that change removed. The first row is `TestBusyEnvelopeTakesOneRoundTripPerStepDuringCatchUp`, and the
+second is six runs of `TestWaitsAreShortWhenSiteGoesSilentAndReturns/killed`. The last two are single runs at 150 actions/s of 400 KB with 4 ms per message inside a site, and
+show little. Those limits matter where a push is slow: on the 2 x 10 machines the long waits were before the gate, on a few pairs of leaders.
+
+**Wrong guesses.** I took the fetches after 150 ms for gates of entries from before the outage, and made those fetch at once also after the peer has attached
+(b2d4b406). The waits were no longer without it, so it was removed; the fetches were the signatures'. The first virtual run did not show the
+hot envelopes at all, because a small backlog attaches within 0.2 s there. Its two answers `file_not_found` came from the tests' short grace period.
+
