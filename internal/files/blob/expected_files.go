@@ -1,6 +1,8 @@
 package blob
 
 import (
+	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +23,40 @@ func (r *Resolver) ExpectFile(key ids.FileKey) {
 	if r.expected.addFile(key) {
 		options := queryOptions{mode: modePin, keys: []ids.FileKey{key}, arrivalWait: expectedArrivalWait, extraAskCount: replicaCount - writeQuorum}
 		r.quorum.startQuery(options, func([]location) { r.expected.removeFile(key) })
+	}
+}
+
+// PrefetchPins starts to pin the files that this site holds, so that Resolve and Ensure send no message within recentLifetime.
+func (r *Resolver) PrefetchPins(files []ids.FileInfo) {
+	keys := slices.DeleteFunc(getKeys(files), func(key ids.FileKey) bool { return !r.expected.addFile(key) })
+	if len(keys) > 0 {
+		r.quorum.startQuery(queryOptions{mode: modePin, keys: keys}, func([]location) {
+			for _, key := range keys {
+				r.expected.removeFile(key)
+			}
+		})
+	}
+}
+
+// runAfterFiles calls resume once each of keys has been outside the table. It does not block.
+func (t *waiterTable) runAfterFiles(keys []ids.FileKey, resume func()) {
+	for index, key := range keys {
+		if t.addWaiter(key, func() { t.runAfterFiles(keys[index+1:], resume) }) {
+			return
+		}
+	}
+	resume()
+}
+
+// waitForFiles is the blocking form of runAfterFiles.
+func (t *waiterTable) waitForFiles(ctx context.Context, keys []ids.FileKey) error {
+	finished := make(chan struct{})
+	t.runAfterFiles(keys, func() { close(finished) })
+	select {
+	case <-finished:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 

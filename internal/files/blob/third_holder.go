@@ -48,25 +48,3 @@ func (u *Upload) commitToThreeHolders(ctx context.Context, site transfer.Sink, l
 	_ = u.waitForPeerInStage(waitCtx, timing.StageLocalCopies) // It fails only with waitCtx, or if the peer site and its gate are gone.
 	return isNew, ctx.Err()
 }
-
-// runAfterPendingUploads calls resume once each of keys has been outside pendingUploads. It does not block.
-func (e *environment) runAfterPendingUploads(keys []ids.FileKey, resume func()) {
-	for index, key := range keys {
-		if e.pendingUploads.addWaiter(key, func() { e.runAfterPendingUploads(keys[index+1:], resume) }) {
-			return
-		}
-	}
-	resume()
-}
-
-// waitForPendingUploads is the blocking form of runAfterPendingUploads.
-func (e *environment) waitForPendingUploads(ctx context.Context, keys []ids.FileKey) error {
-	uploaded := make(chan struct{})
-	e.runAfterPendingUploads(keys, func() { close(uploaded) })
-	select {
-	case <-uploaded:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

@@ -17,6 +17,8 @@ type fileChecks struct {
 	isVerified bool
 	// isAtPeer means that the peer has confirmed the files that it had ingested without.
 	isAtPeer bool
+	// earlyCheck is nil once its result has been used.
+	earlyCheck *earlyCheck
 	// peerCheck is the latest check of the peer's copies for a signature, or nil.
 	peerCheck *peerFileCheck
 }
@@ -24,9 +26,11 @@ type fileChecks struct {
 // checkBeforeAppend verifies all files for a signature and for the step that seals, and otherwise only the doubtful ones.
 func (c *fileChecks) checkBeforeAppend(e *operationEvaluator, o *operation, target *history) bool {
 	if !o.hasSealedFiles && target.state.IsCompletedBy(o.Request) {
-		files := append(getStepFiles(o.key, target.steps), o.removeStagedFiles(o.Request.GetFileInfos(o.key.GetTenant()))...)
+		files := o.listSignedFiles(target)
 		done := joinCallbacks(2, e.operations.awaitSuccess(o, func() { o.hasSealedFiles, c.isVerified = true, true }))
-		e.environment.VerifyFiles(files, done)
+		if c.startVerification(e, files, done) {
+			done(nil)
+		}
 		e.environment.EnsureFiles(files, false, done)
 		return false
 	}
@@ -72,7 +76,34 @@ func (c *fileChecks) verifyFiles(e *operationEvaluator, o *operation, files []id
 	if files = o.removeStagedFiles(files); c.isVerified || len(files) == 0 {
 		return true
 	}
-	e.environment.VerifyFiles(files, e.operations.awaitSuccess(o, func() { c.isVerified = true }))
+	c.isVerified = c.startVerification(e, files, e.operations.awaitSuccess(o, func() { c.isVerified = true }))
+	return c.isVerified
+}
+
+// startVerification is VerifyFiles for those of files that earlyCheck does not cover. If that check has already
+// found all of them intact, it returns true and never calls done.
+func (c *fileChecks) startVerification(e *operationEvaluator, files []ids.FileInfo, done func(error)) (isFinished bool) {
+	early := c.earlyCheck
+	if early == nil {
+		e.environment.VerifyFiles(files, done)
+		return false
+	}
+	c.earlyCheck = nil
+	verifyRemainder := func() (isFinished bool) {
+		remainder := slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return early.intactKeys[file.Key] })
+		if len(remainder) > 0 {
+			e.environment.VerifyFiles(remainder, done)
+		}
+		return len(remainder) == 0
+	}
+	if !early.isRunning {
+		return verifyRemainder()
+	}
+	early.onFinished = func() {
+		if verifyRemainder() {
+			done(nil)
+		}
+	}
 	return false
 }
 
@@ -106,6 +137,11 @@ func findDoubtfulEnvelopeFiles(p *peerView, encodedKey []byte) []ids.FileInfo {
 		return nil
 	}
 	return findDoubtfulFiles(p, target.key, target.steps)
+}
+
+// listSignedFiles returns the files of target and those that the request names only by hash.
+func (o *operation) listSignedFiles(target *history) []ids.FileInfo {
+	return append(getStepFiles(o.key, target.steps), o.removeStagedFiles(o.Request.GetFileInfos(o.key.GetTenant()))...)
 }
 
 func (o *operation) removeStagedFiles(files []ids.FileInfo) []ids.FileInfo {

@@ -44,6 +44,10 @@ func (o *operation) mayWriteAtPeer() bool {
 	return o.changesEnvelope() && (!isCreate(o.Request) || o.isCreateForPeer)
 }
 
+func (o *operation) isAction() bool {
+	return o.Kind == OperationKind_OPERATION_KIND_WRITE && !isCreate(o.Request)
+}
+
 // forwardOperation sends an operation to the peer, unless it came from there.
 func (f *forwarder) forwardOperation(o *operation) {
 	switch {
@@ -51,8 +55,8 @@ func (f *forwarder) forwardOperation(o *operation) {
 		f.operations.finishOperation(o, &Result{NeedsRetry: true, IsAmbiguous: o.isAmbiguous})
 	case f.peer.isOutOfService():
 		f.operations.awaitHandoff(o)
-	case !f.operations.evaluator.ensureLeadership(o):
-		// The call's report then replaces a probe of the home.
+	case !o.isAction() && !f.operations.evaluator.ensureLeadership(o):
+		// The call's report then replaces a probe of the home. For an action, deliverHomeResult confirms it afterwards.
 	default:
 		f.forwardQueue = append(f.forwardQueue, o.suspend())
 		if o.mayWriteAtPeer() {
@@ -75,11 +79,12 @@ func (f *forwarder) stopWatchingMirror(o *operation) {
 	}
 }
 
-// wakeMirrorWatchers resumes the forwarded actions whose steps were just mirrored.
-func (f *forwarder) wakeMirrorWatchers(mirrored []watchKey) {
+// wakeMirrorWatchers resumes the forwarded actions whose steps the command with proposalNumber has just mirrored.
+func (f *forwarder) wakeMirrorWatchers(mirrored []watchKey, proposalNumber uint64) {
 	for _, key := range mirrored {
 		if o := f.mirrorWatchers[key]; o != nil {
-			o.awaitsPeer = true
+			// The commit of a command that was proposed after the operation arrived confirms leadership.
+			o.awaitsPeer, o.isLeadershipConfirmed = true, o.isLeadershipConfirmed || proposalNumber > o.earlierProposalCount
 			f.operations.evaluateOperation(o)
 		}
 	}
@@ -185,6 +190,21 @@ func (f *forwarder) handleForwardResult(o *operation, result *Result) {
 		// What the peer has or has not applied says nothing about this site.
 		f.operations.failOperation(o, problem.Unavailablef(problem.Reason(result.Problem.Reason), "%s", result.Problem.Detail))
 	default:
-		f.operations.deliverResult(o, result)
+		f.deliverHomeResult(o, result)
 	}
+}
+
+// deliverHomeResult first confirms leadership, because the home has relied on this leader's report.
+// A replica that still leads was also the only leader when it wrote that report.
+func (f *forwarder) deliverHomeResult(o *operation, result *Result) {
+	if o.isLeadershipConfirmed || !o.isAction() {
+		f.operations.deliverResult(o, result)
+		return
+	}
+	waiter := o.suspend()
+	f.environment.ConfirmLeadership(func() {
+		if waiter.isCurrent() {
+			f.operations.deliverResult(o, result)
+		}
+	})
 }

@@ -21,8 +21,9 @@ type leadership struct {
 	now, wakeTime, scheduledTime time.Time
 	// cleanupEpoch is the highest epoch committed or proposed. No later command may add a reference to a
 	// file that was pinned at an earlier one.
-	cleanupEpoch uint64
-	gateWaits    gateWaits
+	cleanupEpoch    uint64
+	gateWaits       gateWaits
+	announcedChecks announcedChecks
 	// individualStepTime is when the latest step outside a bulk send applied.
 	individualStepTime time.Time
 	pages              pagePacer

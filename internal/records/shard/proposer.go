@@ -19,9 +19,10 @@ type proposer struct {
 	consensus Consensus
 	version   versionStamper
 	// readTime returns the time for Command.TimeUnixMicro.
-	readTime  func() time.Time
-	isStopped bool
-	inFlight  []proposal
+	readTime      func() time.Time
+	isStopped     bool
+	inFlight      []proposal
+	proposalCount uint64
 	// The callbacks of applied run at the next Flush, when the writes of their commands are readable.
 	applied []proposal
 }
@@ -35,7 +36,7 @@ func (p *proposer) proposeCommand(command *Command, callbacks ...func(*outcome))
 		}
 		added := proposal{command: command}
 		copy(added.callbacks[:len(callbacks)], callbacks)
-		p.inFlight = append(p.inFlight, added)
+		p.inFlight, p.proposalCount = append(p.inFlight, added), p.proposalCount+1
 		p.consensus.Propose(mustEncode(command))
 	}
 }

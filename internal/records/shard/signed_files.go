@@ -15,8 +15,10 @@ type peerFileCheck struct {
 	onResult func(error)
 }
 
-func (o *operation) isSignature() bool {
-	stepType := o.Request.GetType()
+func (o *operation) isSignature() bool { return IsSignature(o.Request.GetType()) }
+
+// IsSignature reports whether a step of stepType needs a check of its envelope's earlier files.
+func IsSignature(stepType envelope.StepType) bool {
 	return stepType == envelope.StepType_STEP_TYPE_SIGN || stepType == envelope.StepType_STEP_TYPE_APPROVE || stepType == envelope.StepType_STEP_TYPE_SEAL
 }
 

@@ -17,37 +17,21 @@ import (
 	"serafin.example/store/internal/records/shard"
 )
 
-// uploadFile takes the zero target for a file that arrives without a step.
-func (s *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (guardedUpload, error) {
+// uploadFile takes the zero target for a file that arrives without a step. onSent is that of blob.UploadRequest.
+func (s *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent, onSent func(ids.FileInfo)) (guardedUpload, error) {
 	if err := cmp.Or(s.checkNotFencedOrIsolated(), s.checkPeerSpace()); err != nil {
 		return guardedUpload{}, err
 	}
 	defer timing.StartSpan(ctx).EndSpan(timing.StageLocalCopies, 0)
-	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body, IgnoresIsNew: target.Request != nil}
-	if target.Request != nil {
-		request.OnSent = func(file ids.FileInfo) { s.announceFile(target, file) }
-	}
+	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body, IgnoresIsNew: target.Request != nil, OnSent: onSent}
 	upload, err := s.options.Files.Uploader.Upload(ctx, request)
 	return guardedUpload{upload, s.siteView}, err
-}
-
-// minAnnouncedSize is the file size from which an announcement adds little to the CPU time of an action.
-const minAnnouncedSize = 16 << 10
-
-func (s *EnvelopeService) announceFile(target storeapi.StageTarget, file ids.FileInfo) {
-	if file.Size < minAnnouncedSize {
-		return
-	}
-	if target.Key == (ids.EnvelopeKey{}) {
-		target.Key = s.newCreateKey(file.Key.GetTenant(), target.Request, 0)
-	}
-	s.options.Shards.Announcer.AnnounceFile(s.getShard(target.Key), file.Key)
 }
 
 // PutFile implements storeapi.Store. While the peer site is gone, the upload becomes an entry of a
 // shard's log, which puts the file on the peer's owed list when it returns.
 func (s *EnvelopeService) PutFile(ctx context.Context, tenant ids.Tenant, content storeapi.FileContent) (storeapi.FileReceipt, error) {
-	upload, err := s.uploadFile(ctx, tenant, storeapi.StageTarget{}, content)
+	upload, err := s.uploadFile(ctx, tenant, storeapi.StageTarget{}, content, nil)
 	if err != nil {
 		return storeapi.FileReceipt{}, err
 	}
@@ -95,6 +79,8 @@ type stagedTransfer struct {
 	upload    guardedUpload
 	// isUnsent is the result of waitBeforeStep.
 	isUnsent bool
+	// announcementID is the result of announceStagedFile.
+	announcementID uint64
 }
 
 // Abandon records a new file during an outage. A later request finds it at this site, so its step would not count it as owed.
@@ -116,7 +102,8 @@ func (t stagedTransfer) Abandon() {
 func (s *EnvelopeService) StageFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (storeapi.StagedFile, error) {
 	epoch := s.options.SiteMap.GetMap().GetEpoch()
 	s.prefetchPins(tenant, target.Request.GetFiles(), *content.ExpectedHash)
-	upload, err := s.uploadFile(ctx, tenant, target, content)
+	var announcementID uint64
+	upload, err := s.uploadFile(ctx, tenant, target, content, func(file ids.FileInfo) { announcementID = s.announceStagedFile(target, file) })
 	if err != nil {
 		return storeapi.StagedFile{}, err
 	}
@@ -124,7 +111,7 @@ func (s *EnvelopeService) StageFile(ctx context.Context, tenant ids.Tenant, targ
 	if err != nil {
 		return storeapi.StagedFile{}, err
 	}
-	return storeapi.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: stagedTransfer{s, upload, isUnsent}}, nil
+	return storeapi.StagedFile{FileInfo: upload.FileInfo, IsNew: upload.IsNew, PinEpoch: epoch, Transfer: stagedTransfer{s, upload, isUnsent, announcementID}}, nil
 }
 
 // maxPrefetchedFileCount bounds the lookups that are wasted on files which follow as further parts.

@@ -2,23 +2,30 @@ package shardhost
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/net/transport"
 )
 
-// Both methods are one-way, and start with the shard (4 bytes).
+// All methods are one-way, and start with the shard (4 bytes).
 const (
 	// methodAnnounceFile continues with a file key.
 	methodAnnounceFile = transport.MethodShardAnnounceFile
+	// methodAnnounceSignature continues with an envelope key, an announcement id (8 bytes) and a step type (1 byte).
+	// It needs cluster version 5.
+	methodAnnounceSignature = transport.MethodShardAnnounceSignature
 	// methodCorrectLeader continues with a node id (4 bytes).
 	methodCorrectLeader = transport.MethodShardCorrectLeader
 )
 
 // FileAnnouncer tells a shard's leader at the peer site of a file that precedes its step, so that the gate's
-// lookup overlaps the transfer. A lost or misdirected announcement costs one round trip inside that site.
+// lookup overlaps the transfer. Likewise it tells the home of a signature, whose file checks then overlap the
+// local copies. A lost or misdirected announcement costs one round trip inside that site.
 type FileAnnouncer struct {
 	router *router
 	// leaders holds the last correction for each shard. It is too uncertain for the router's own cache.
@@ -29,17 +36,50 @@ func newFileAnnouncer(router *router) *FileAnnouncer {
 	a := &FileAnnouncer{router, make([]atomic.Uint32, router.host.options.ShardCount)}
 	router.host.options.Transport.Handle(methodAnnounceFile, transport.ScopeCluster, a.handleAnnouncement)
 	router.host.options.Transport.Handle(methodCorrectLeader, transport.ScopeCluster, a.handleCorrection)
+	router.host.options.Transport.Handle(methodAnnounceSignature, transport.ScopeCluster, a.handleSignature)
 	return a
+}
+
+// chooseLeader returns 0 if site has no live node.
+func (a *FileAnnouncer) chooseLeader(site ids.Site, id ids.Shard) ids.NodeID {
+	if leader := ids.NodeID(a.leaders[id].Load()); leader != 0 && leader.GetSite() == site && a.router.host.options.Liveness.IsUp(leader) {
+		return leader
+	}
+	return a.router.chooseNode(site, id, 0)
 }
 
 // AnnounceFile does not block.
 func (a *FileAnnouncer) AnnounceFile(id ids.Shard, key ids.FileKey) {
-	leader := ids.NodeID(a.leaders[id].Load())
-	if leader == 0 || !a.router.host.options.Liveness.IsUp(leader) {
-		leader = a.router.chooseNode(a.router.self.GetSite().GetPeer(), id, 0)
-	}
-	if leader != 0 {
+	if leader := a.chooseLeader(a.router.self.GetSite().GetPeer(), id); leader != 0 {
 		a.sendMessage(leader, methodAnnounceFile, id, key[:])
+	}
+}
+
+// AnnounceSignature tells the origin of the envelope, which is usually its home. It returns the value for
+// shard.Operation.AnnouncementId, and does not block.
+func (a *FileAnnouncer) AnnounceSignature(id ids.Shard, key ids.EnvelopeKey, stepType envelope.StepType) (announcementID uint64) {
+	leader := a.chooseLeader(key.GetOrigin(), id)
+	if leader == 0 || !a.router.host.options.Transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules) {
+		return 0
+	}
+	announcementID = rand.Uint64()
+	if leader == a.router.self {
+		a.prepareSignature(id, key, stepType, announcementID)
+	} else {
+		a.sendMessage(leader, methodAnnounceSignature, id, append(binary.BigEndian.AppendUint64(key[:], announcementID), byte(stepType)))
+	}
+	return announcementID
+}
+
+func (a *FileAnnouncer) prepareSignature(id ids.Shard, key ids.EnvelopeKey, stepType envelope.StepType, announcementID uint64) {
+	if hosted := a.router.host.findReplica(id); hosted != nil {
+		hosted.runTask(func() { hosted.replica.PrepareSignature(key, stepType, announcementID) })
+	}
+}
+
+func (a *FileAnnouncer) handleSignature(request *transport.Request) {
+	if id, rest, isValid := a.cutShard(request.Payload, ids.EnvelopeKeyLength+8+1); isValid {
+		a.prepareSignature(id, ids.EnvelopeKey(rest), envelope.StepType(rest[len(rest)-1]), binary.BigEndian.Uint64(rest[ids.EnvelopeKeyLength:]))
 	}
 }
 
