@@ -9,7 +9,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | --- | --- | --- | --- |
 | OV1 | open | | [minimum-window](minimum-window.md) |
 | Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope` | [power-cuts](power-cuts.md) |
-| Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator` | [power-cuts](power-cuts.md) |
+| Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator`, `TestPowerCutDuringAReturnDoubtsNoVoidedCreate`, `TestPowerCutBeforeATakeoverArrivesNeedsNoOperator` | [power-cuts](power-cuts.md) |
 | Z14 | open | `TestTrustedAnchorsNeedNoOperatorAfterPowerCuts` | [power-cuts](power-cuts.md) |
 | Z16 | open | | A renewed API certificate breaks the CLI |
 | Z17 | open | | An expired operator token has no stated remedy |
@@ -58,6 +58,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | RD6 | fixed | `TestRestoredSiteWithAGrantAndNoHomesDoubtsUnknownEnvelopes` | [review-of-doubt](review-of-doubt.md) |
 | RD1 | assumption | `TestSiteWithEvidenceOfItsRestoreRefusesUnknownKeys`, `TestMarkedRepeatOfAForgottenCreateWaitsForRecovery`, `TestNextEpochRepeatsNoKeyOfTheStoredEpochOrItsSuccessors` | Fixed wherever there is evidence: [forgotten-creates](forgotten-creates.md) |
 | RD7 | fixed | `TestRestoredSiteWithoutAWitnessGrantDoubtsUnknownEnvelopes` | [forgotten-creates](forgotten-creates.md) |
+| RD9 | fixed | `TestInvariantsHold` | [power-cuts](power-cuts.md#a-power-cut-during-a-return-z13) |
 | RD8 | fixed | `TestGroupThatIsRestoredTwiceDoesNotRetireUnaided` | [forgotten-creates](forgotten-creates.md) |
 | LE2 | assumption | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime`, `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps` | [time-after-suspension](bugs/time-after-suspension.md) |
 | DR2 | assumption | `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` | [restore-without-evidence](bugs/restore-without-evidence.md) |

@@ -37,6 +37,39 @@ Ending a doubt on restored machines is `site recover` on old disks, which invari
 | Z12: both sites, 2 s apart | All open envelopes wait, and the later site refuses creates | `in_sync` after 0.5 s. New envelopes work and fail over. The old open ones wait, since the later site had taken them all over. |
 | Z13: power cut 0.1 to 1.4 s after a restart, in 14 steps | 3 of 14 need the operator | 0 of 14 |
 
-**What still waits.** An envelope that a returning site creates before its `Resync` is doubted, so under load Z13 can still need the command for a few envelopes.
+**What still waits.**
 Where a forgotten `Takeover` is possible, the group stays unconfirmed: without the witness (Z14), and after the peer has ingested the last one. Such a `Takeover` may have voided steps of the peer,
 which the first confirmation would make final and put into the feed. Clients create at the other site meanwhile.
+
+## A power cut during a return (Z13)
+
+The first guess was that only the creates of the last second remain. But 76 cuts at 30 to 1,550 ms after a restart, under load, needed no operator: a returning site is detached for one round trip.
+Two sharper schedules, with a round trip of 130 ms, found three causes.
+
+| Schedule | Cause | Rule | Cuts that need an operator |
+| --- | --- | --- | --- |
+| Creates wait at the gate when the site is killed | The range held only creates that the `Takeover` had voided | Its ingestion lowers the last birth, and drops such a range | 2 of 8 before, 0 of 13 after |
+| The `Takeover` is behind 600 entries | The site's old watermark put all its open envelopes in doubt | A grant can only follow that `Takeover`, so the peer's watermark counts | Old envelopes: 2 of 8 before, 0 of 13 after |
+| The same, with creates during the return | They are private | They wait for the `Resync` until the issued leases expire. They could not be final sooner | At 600 ms, without the delay: 4 of 4 before, 0 of 75 after |
+
+With that bound alone, 1 of 30 runs of the first schedule still failed: the leases had expired, and a lookup returned just before the confirmation. Without a backlog, creates now wait up to 2 s after the election. Then 0 of 75 failed.
+
+Later creates of a long catch-up are still private, and so doubted. Waiting longer would stall creates in every such return. Forwarding them needs a stored denial per key,
+and a cut would then block those keys at both sites.
+
+Two model scenarios start from a backup of a returning site. One found **RD9**: a voided create that its site had abandoned left the id epoch unchanged, so a repeat reused the id, and an old disk then forked it.
+From cluster version 5 that `Takeover` advances the epoch too.
+
+## Why Z12 and Z14 cannot be narrowed
+
+Each has a harmful schedule that leaves the same state in every running process.
+
+| Case | The same evidence results if | So the doubt is |
+| --- | --- | --- |
+| Z12: site b takes over, writes nothing, and loses power | Site b is copied and cut from the witness, signs any open envelope under its grant, and is restored | Every open envelope |
+| Z14: a1 and a2 lose power while the witness is silent | Only a1 and a2 reach the witness. They are copied, take over, sign any envelope, and are restored. Then the witness stops | Every open envelope of their shards, at both sites, until the witness answers |
+
+Node a3 proves nothing in Z14, since a1 and a2 commit without it. Z12 would need the witness's acknowledgment before the first step of each envelope under a grant, which ends signing when the witness fails in an outage.
+
+The refusal of creates at site a in Z14 is not forced by the evidence. Its unconfirmed group exchanges nothing with site b, which therefore creates without asking for denials, so creating at both would make duplicates.
+Forwarding from an unconfirmed group would be safe with a denial per key. It was not built: it is a new path for a double fault in which clients already create at site b.

@@ -51,6 +51,18 @@ func (s *State) RecordBirth(birth Birth) {
 	}
 }
 
+// forgetVoidedBirths follows the ingestion of takeover. If that voids every envelope that was born after its argument,
+// no later state of these machines had a final step of one, so they need no doubt.
+func (s *State) forgetVoidedBirths(takeover *Marker) {
+	if takeover.Doubt.IsPresent() || s.KeptPosition != 0 || s.HasSoloGrant || s.BirthLimit > s.DetachPosition || s.Recovery.GetHasRunAlone() {
+		return
+	}
+	lastPosition := max(takeover.Argument, RestoredBirthPosition)
+	if s.BirthLimit = min(s.BirthLimit, lastPosition+1); s.Recovery != nil {
+		s.Recovery.OwnDoubts = slices.DeleteFunc(cloneRanges(s.Recovery.OwnDoubts), func(r *BirthRange) bool { return r.Origin == s.Site && r.AfterPosition >= lastPosition })
+	}
+}
+
 // boundDoubt returns the envelopes that may have steps which only a later state of these machines had. isBounded is
 // false if they are not known, or if other evidence may still confirm or disprove the disks.
 func (s *State) boundDoubt(f Findings) (doubts []*BirthRange, isBounded bool) {
@@ -72,6 +84,9 @@ func (s *State) boundDoubt(f Findings) (doubts []*BirthRange, isBounded bool) {
 	case *f.Homes.TakeoverNumber > peer.Closed && (!s.ExcludesPeerGrant() || s.TakeoverPosition < s.DetachPosition):
 		// A forgotten Takeover may have voided steps that the peer would now make final.
 		return nil, false
+	case !s.HasSoloGrant && peer.TakeoverPosition > s.MirrorPosition && peer.getTakeoverWatermark() != nil:
+		// Any forgotten grant has followed the ingestion of that Takeover, which replaces this site's watermarks.
+		own.AfterPosition = min(own.AfterPosition, peer.PeerWatermark)
 	default:
 		own.AfterPosition = min(own.AfterPosition, s.OwnWatermark, peer.PeerWatermark)
 		taken.LastPosition = max(s.PeerWatermark, peer.OwnWatermark)

@@ -119,6 +119,7 @@ func (s *State) IngestEntry(marker *Marker) (effect IngestEffect) {
 			}
 		}
 		s.settleAbandonedCreates(marker)
+		s.forgetVoidedBirths(marker)
 		s.OwnWatermark, s.PeerWatermark = marker.Argument, 0
 	}
 	return effect

@@ -59,6 +59,21 @@ func (c *confirmer) canCreateUnconfirmed(o *operation) bool {
 		(o.Request.GetIdempotencyKey() == "" || findings.Voters.Total > 0 && !l.protocol.HasEvidenceOfLostCreates(findings))
 }
 
+// defersCreates reports whether a returning site waits for its Resync, so that a power loss leaves it no private envelope to doubt.
+func (c *confirmer) defersCreates() bool {
+	l := c.leader
+	switch protocol := l.protocol; {
+	case !protocol.IsDetached || protocol.LogPosition > protocol.DetachPosition || protocol.Recovery.GetHasRunAlone() || l.peer.isAbsent:
+		return false
+	case l.failover.isTakeoverBehindBacklog():
+		// No private create is final before that time anyway.
+		return l.now.Before(l.lease.issuedExpiry)
+	default:
+		// The Resync is about one round trip away, like the answer to the create's lookup.
+		return l.now.Sub(c.doubtTime) <= handoffTimeout
+	}
+}
+
 // canServe is false while no answer about an old envelope, and no feed event, can be trusted.
 func (c *confirmer) canServe() bool { return !c.isRestarting && !c.leader.protocol.HasDoubtfulSteps() }
 

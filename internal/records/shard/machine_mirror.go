@@ -53,6 +53,7 @@ func (m *machine) applyIngest(ingest *Ingest) error {
 
 func (m *machine) ingestEntry(entry *Entry, peer *crosssite.Confirmation, isSkipped bool) error {
 	m.releaseSkippedSteps(entry.Marker)
+	hadAbandonedCreates := m.header.Protocol.HasAbandonedCreates
 	effect := m.header.Protocol.IngestEntry(entry.Marker)
 	m.header.PeerIdGeneration = max(m.header.PeerIdGeneration, entry.IdGeneration)
 	if isSkipped {
@@ -66,6 +67,8 @@ func (m *machine) ingestEntry(entry *Entry, peer *crosssite.Confirmation, isSkip
 	}
 	if effect.AppendedDetach != nil {
 		m.writeMarker(effect.AppendedDetach)
+	}
+	if effect.AppendedDetach != nil || effect.IsTakeover && hadAbandonedCreates && m.isVersionActive(clusterversion.ExtendedRules) {
 		m.advanceIDEpoch()
 	}
 	if effect.IsTakeover {

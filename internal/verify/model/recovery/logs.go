@@ -190,6 +190,7 @@ func (w *world) ingestEntry(s *site) {
 	if confirmation := w.getPeer(s).protocol.NewConfirmation(); next.isWithdrawable {
 		s.protocol.RecordVerdict(w.judgeCreate(s, next), confirmation)
 	}
+	hadAbandonedCreates := s.protocol.HasAbandonedCreates
 	effect := s.protocol.IngestEntry(next.marker)
 	s.mirrorHash = next.hash
 	if next.isWithdrawable && isSkipped {
@@ -203,7 +204,7 @@ func (w *world) ingestEntry(s *site) {
 	case next.marker.GetKind() == crosssite.MarkerKind_MARKER_KIND_RESYNC:
 		s.retainedSteps = nil
 	case effect.IsTakeover:
-		if w.writeMarker(s, effect.AppendedDetach); effect.AppendedDetach != nil && w.mutation != voidedIDIsReused {
+		if w.writeMarker(s, effect.AppendedDetach); (effect.AppendedDetach != nil || hadAbandonedCreates) && w.mutation != voidedIDIsReused {
 			s.idEpoch = w.newID()
 		}
 		w.voidEntries(s, next.marker)

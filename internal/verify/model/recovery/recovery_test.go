@@ -36,6 +36,18 @@ var copiedWithPeerGrant = model{budget: newBudget(2, 0), restoresWholeMachines: 
 	{actionLosePeer, ids.SiteA, 0}, {actionBackUp, ids.SiteA, 0}, {actionCreate, ids.SiteA, 0},
 }}
 
+// copiedDuringReturn starts with a backup of site a that has an abandoned create, and lacks the Takeover of site b.
+var copiedDuringReturn = model{budget: newBudget(2, 0), restoresWholeMachines: true, prefix: []action{
+	{actionCreate, ids.SiteA, 0}, {actionIngest, ids.SiteB, 0}, {actionCreate, ids.SiteA, 1}, {actionDetach, ids.SiteB, 0}, {actionTakeOver, ids.SiteB, 0},
+	{actionDetach, ids.SiteA, detachAbandoningCreates}, {actionBackUp, ids.SiteA, 0},
+}}
+
+// copiedBeforeTakeoverArrives is copiedDuringReturn without that create, so site b can mirror the Detach of site a.
+var copiedBeforeTakeoverArrives = model{budget: newBudget(2, 0), restoresWholeMachines: true, prefix: []action{
+	{actionCreate, ids.SiteA, 0}, {actionIngest, ids.SiteB, 0}, {actionDetach, ids.SiteB, 0}, {actionTakeOver, ids.SiteB, 0},
+	{actionDetach, ids.SiteA, detachAbandoningCreates}, {actionIngest, ids.SiteB, 0}, {actionBackUp, ids.SiteA, 0},
+}}
+
 var scenarios = []struct {
 	name      string
 	model     model
@@ -52,6 +64,8 @@ var scenarios = []struct {
 	{"whole machines", model{budget: newBudget(2, 0), restoresWholeMachines: true}, []mutation{peerDoubtIsIgnored, doubtIgnoresTakeover, doubtIgnoresTransfer}},
 	{"copied in a cut", copiedInCut, []mutation{doubtIgnoresCut}},
 	{"copied with a peer grant", copiedWithPeerGrant, []mutation{doubtIgnoresCut}},
+	{"copied during a return", copiedDuringReturn, nil},
+	{"copied before a takeover arrives", copiedBeforeTakeoverArrives, nil},
 	{"anchors", model{budget: newBudget(2, 0), hasAnchors: true}, anchorMutations},
 	{"damaged disks", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true}, []mutation{damagedSourceIsMergedLast}},
 	{"destroyed terms", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true, damageDestroysTerms: true}, []mutation{destroyedTermIsTrusted}},
