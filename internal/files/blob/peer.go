@@ -37,7 +37,7 @@ type PeerReplicator struct {
 	// peerPins holds the files that were recently confirmed as durable and pinned at the peer site.
 	peerPins recentTable
 
-	fetchBudget, pushBudget, directPushBudget, largeFetchSlots, largePushSlots *semaphore.Weighted
+	fetchBudget, pushBudget, resendBudget, directPushBudget, largeFetchSlots, largePushSlots *semaphore.Weighted
 }
 
 // openPeerWrite first waits for a congested link. It sends no stamp, since partner uses that of its own site.
@@ -123,6 +123,8 @@ func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file 
 		}
 		if budget = p.pushBudget; file.Size > pack.ChunkSize {
 			budget, cost = p.largePushSlots, 1
+		} else if !needsPermits {
+			budget = p.resendBudget
 		}
 		if err := state.acquireBudget(ctx, budget, cost); err != nil {
 			return err

@@ -55,6 +55,8 @@ type Controller struct {
 	Processing *Limiter
 	// records counts the JSON of large writes in progress, and pushes the unacknowledged bytes of pushed files.
 	records, pushes *Limiter
+	// pushBytesPerSecond is the rate of the pushes that have ended in this interval.
+	pushBytesPerSecond atomic.Int64
 	// Pages counts the cost of the lists and feed reads in progress, PageCalls their calls to shards, and BulkRows the rows of bulk sends.
 	Pages, PageCalls, BulkRows *Limiter
 	Throttle                   Throttle

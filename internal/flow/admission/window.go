@@ -58,18 +58,13 @@ func (c *Controller) updateWindowsLocked(now time.Time) (isActive bool) {
 	})
 	link, uploadRate := c.Link.getState(), c.Link.getCostPerSecond()
 	hasPushes := c.pushes.endInterval(func(usage intervalUsage) int64 {
-		usage.costPerSecond += uploadRate
+		usage.costPerSecond = max(usage.costPerSecond, float64(c.pushBytesPerSecond.Swap(0))) + uploadRate
 		if link.Queued > 0 {
 			return min(c.computeWindowLocked(usage, minPushWindow), max(link.Limit, minPushWindow))
 		}
 		return c.computeWindowLocked(usage, minPushWindow)
 	})
 	return c.records.endInterval(func(usage intervalUsage) int64 { return c.computeWindowLocked(usage, minRecordWindow) }) || hasPushes
-}
-
-// WaitForPushPermit precedes byteCount bytes of a stored file that are sent to the peer site. Its error is that of ctx.
-func (c *Controller) WaitForPushPermit(ctx context.Context, tenant ids.Tenant, byteCount int64) (Permit, error) {
-	return c.pushes.WaitForPermit(ctx, Account{tenant, ClassUpload}, byteCount)
 }
 
 // acquireRecordPermit refuses only after timeout, and not if a few stalled writes, as in a failover, have caused the wait.
