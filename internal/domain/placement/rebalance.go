@@ -51,7 +51,7 @@ type Move struct {
 //
 // Evictions come first, from failed nodes before leaving ones. In a settled site, moves that separate replicas by rack and host follow, and then
 // moves from the fullest to the emptiest nodes. Only an eviction can put more replicas in one rack or on one host,
-// and only a decommission can give a host a majority.
+// and only a decommission can give a host a majority. Moves during which a group survives the loss of any rack are preferred.
 func PlanMoves(site Site, groups [][]ids.NodeID, isMovable func(group int) bool, limit int) []Move {
 	p := &planner{site: site, groups: groups, limit: limit, replicaCounts: map[ids.NodeID]int{}, movableGroups: map[ids.NodeID][]int{}}
 	p.isOpen = make([]bool, len(groups))
@@ -70,7 +70,7 @@ func PlanMoves(site Site, groups [][]ids.NodeID, isMovable func(group int) bool,
 	if site.IsSettled() {
 		p.replaceReplicas(p.canImproveSpread)
 		for hasMoved := true; hasMoved && len(p.moves) < limit; {
-			hasMoved = p.balanceOneReplica()
+			hasMoved = p.balanceOneReplica(false) || p.balanceOneReplica(true)
 		}
 	}
 	return p.moves
@@ -120,10 +120,25 @@ func (p *planner) chooseSuccessor(group, index int) ids.NodeID {
 		})
 		return ChooseAdditionalNode(topology, others, candidates, p.replicaCounts)
 	}
-	if successor := chooseAmong(p.site.ListCandidatesWithSpace()); successor != 0 || !p.site.IsEvicted(current) {
+	successor := chooseAmong(p.site.ListCandidatesWithSpace())
+	switch {
+	case successor == 0 && p.site.IsEvicted(current):
+		return chooseAmong(slices.Clone(p.site.Candidates))
+	case successor == 0 || slices.Contains(p.site.Failed, current) || !p.isExposedByMove(group, successor):
+		// A failed voter is removed before its successor votes.
 		return successor
 	}
-	return chooseAmong(slices.Clone(p.site.Candidates))
+	alternative := chooseAmong(slices.DeleteFunc(p.site.ListCandidatesWithSpace(), func(node ids.NodeID) bool { return p.isExposedByMove(group, node) }))
+	if alternative != 0 && compareOverlaps(topology.getOverlap(alternative, others), topology.getOverlap(successor, others)) <= 0 {
+		return alternative
+	}
+	return successor
+}
+
+// isExposedByMove reports whether one rack has half of the voters of a large group while both node and the departing replica vote.
+// A small group on three racks cannot avoid that.
+func (p *planner) isExposedByMove(group int, node ids.NodeID) bool {
+	return len(p.groups[group]) == LargeGroupSize && 2*(p.site.Topology.getOverlap(node, p.groups[group]).sameRackCount+1) > LargeGroupSize
 }
 
 func (p *planner) canImproveSpread(group, index int) bool {
@@ -156,7 +171,7 @@ func (p *planner) replaceReplicas(isSelected func(group, index int) bool) {
 }
 
 // balanceOneReplica moves a replica between the most unequal pair of nodes that allows it.
-func (p *planner) balanceOneReplica() (hasMoved bool) {
+func (p *planner) balanceOneReplica(mayExpose bool) (hasMoved bool) {
 	nodes := slices.Clone(p.site.Candidates)
 	slices.SortStableFunc(nodes, func(a, b ids.NodeID) int { return cmp.Compare(p.replicaCounts[a], p.replicaCounts[b]) })
 	targets := slices.DeleteFunc(slices.Clone(nodes), p.site.IsFull)
@@ -167,7 +182,7 @@ func (p *planner) balanceOneReplica() (hasMoved bool) {
 			}
 			for _, group := range p.movableGroups[source] {
 				index := slices.Index(p.groups[group], source)
-				if p.isOpen[group] && !slices.Contains(p.groups[group], target) && p.compareSpread(group, index, target) <= 0 {
+				if p.isOpen[group] && !slices.Contains(p.groups[group], target) && p.compareSpread(group, index, target) <= 0 && (mayExpose || !p.isExposedByMove(group, target)) {
 					p.addMove(group, index, target)
 					return true
 				}
