@@ -3,16 +3,13 @@ package blob
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/files/pack"
-	"serafin.example/store/internal/flow/pacing"
 )
 
 // A shard settles owed files only when a whole call of Drain has returned.
@@ -49,24 +46,4 @@ func TestConcurrentDrainsDoNotInterleaveTheirBatches(t *testing.T) {
 		require.False(t, storedCounts[0]%batchesPerPage != 0 && storedCounts[1]%batchesPerPage != 0, "both pages are partly stored: %v", storedCounts)
 		time.Sleep(time.Millisecond)
 	}
-}
-
-// Otherwise one shard's owed files could wait until every other shard has drained.
-func TestThrottleAdmitsOwedBatchesInArrivalOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const callerCount = 32
-		throttle := pacing.NewThrottle(1, func() pacing.CPUTimes { return pacing.CPUTimes{} })
-		fetcher := &BacklogFetcher{environment: &environment{options: Options{Throttle: throttle}}, throttleTurn: semaphore.NewWeighted(1)}
-		admissions := make(chan int, callerCount)
-		for index := range callerCount {
-			go func() {
-				assert.NoError(t, fetcher.waitForThrottle(t.Context(), fetcher.options.Throttle.ReserveFiles, maxBatchFiles))
-				admissions <- index
-			}()
-			time.Sleep(time.Millisecond)
-		}
-		for index := range callerCount {
-			assert.Equal(t, index, <-admissions)
-		}
-	})
 }

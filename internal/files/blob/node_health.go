@@ -13,7 +13,7 @@ func (e *environment) isDegraded(node ids.NodeID) bool {
 
 func (e *environment) recordCall(node ids.NodeID, latency time.Duration) {
 	if node.GetSite() == e.self.GetSite() {
-		e.options.Throttle.RecordLiveCall(latency, time.Now)
+		e.options.Background.RecordLiveCall(latency)
 	}
 }
 

@@ -143,7 +143,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 	d := &disk{fs: options.FS, directory: options.Directory, onFatal: options.OnFatal}
 	s := &Store{
 		limits:         limits,
-		background:     cmp.Or(options.Background, pacing.NewBackgroundBudget()),
+		background:     cmp.Or(options.Background, pacing.NewBackgroundBudget(nil)),
 		disk:           d,
 		queue:          &writeQueue{maxBytes: limits.queueBytes},
 		writerSlots:    admission.NewBudget(limits.writerCount, admission.CauseRequestCount, "streamed files"),

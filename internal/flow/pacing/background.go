@@ -2,8 +2,10 @@ package pacing
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"serafin.example/store/internal/base/clock"
@@ -36,11 +38,23 @@ const (
 // BackgroundBudget is the token bucket that a node's background work shares. It gains one second of budget time per
 // second, and work is charged for its elapsed time, so whatever slows requests down also lowers the rate of that work.
 // It is safe for concurrent use. A nil BackgroundBudget delays nothing.
-type BackgroundBudget struct{ limiter *rate.Limiter }
+type BackgroundBudget struct {
+	limiter *rate.Limiter
+	// throttle charges a backlog by its size, because its elapsed time is mostly that of the link.
+	throttle     *Throttle
+	throttleTurn *semaphore.Weighted
 
-// NewBackgroundBudget returns a full bucket. One token is a microsecond.
-func NewBackgroundBudget() *BackgroundBudget {
-	return &BackgroundBudget{rate.NewLimiter(rate.Every(time.Microsecond), int(backgroundBurst.Microseconds()))}
+	mutex sync.Mutex
+	// owedListEndTime is when the reads of owed lists have been paid for.
+	owedListEndTime time.Time
+}
+
+// NewBackgroundBudget returns a full bucket. One token is a microsecond. A nil throttle delays no backlog.
+func NewBackgroundBudget(throttle *Throttle) *BackgroundBudget {
+	return &BackgroundBudget{
+		limiter:  rate.NewLimiter(rate.Every(time.Microsecond), int(backgroundBurst.Microseconds())),
+		throttle: throttle, throttleTurn: semaphore.NewWeighted(1),
+	}
 }
 
 // RunWork calls work, and if that succeeds, ChargeWork.

@@ -15,7 +15,7 @@ func measureDutyCycles(t *testing.T, weights ...WorkWeight) []float64 {
 	const totalDuration, workDuration = 10 * time.Minute, 20 * time.Millisecond
 	ctx, cancel := context.WithTimeout(t.Context(), totalDuration)
 	defer cancel()
-	budget, dutyCycles := NewBackgroundBudget(), make([]float64, len(weights))
+	budget, dutyCycles := NewBackgroundBudget(nil), make([]float64, len(weights))
 	var workers sync.WaitGroup
 	for index, weight := range weights {
 		runWork := func() error {

@@ -133,14 +133,12 @@ type Options struct {
 	// CacheSize is the approximate limit for cached envelopes, in bytes. The filter of stored envelopes takes
 	// half as much again.
 	CacheSize int
-	// Throttle limits the CPU time that the peer's backlog takes on this node. It may be nil.
-	Throttle *pacing.Throttle
+	// Background limits the CPU time that the peer's backlog takes on this node. It may be nil.
+	Background *pacing.BackgroundBudget
 	// ShipmentPacer is shared by the shards of a node. nil gives the shard its own.
 	ShipmentPacer *pacing.SharedPacer
 	// RequestFlush is required with ShipmentPacer. Other shards call it from their threads.
 	RequestFlush func()
-	// LeadersPerNode is the usual number of shards that a node leads. They share its CPU budget for the owed lists.
-	LeadersPerNode int
 	// LeaseIdleTimeout is how long after the last request the leader still renews its lease from the
 	// peer. The first create after that costs one more round trip. 0 means no limit.
 	LeaseIdleTimeout time.Duration
