@@ -53,6 +53,22 @@ Crash vectors, by which a leader discards the replies of a voter that has restar
 - The site map's group used to shrink below seven nodes. Now no group does, except that a decommission which leaves four or three nodes could otherwise never end.
 - Five replicas fit three racks at two each unless two racks have one node each. The third rack is then a majority of the site, whose loss is a failover anyway.
 
+## Moves that survive a rack
+
+Five voters on three racks are 2 + 2 + 1. A move has six for a moment, and survives any rack only as 2 + 2 + 2. Removing first is no better, since two of four voters always share a rack.
+So the order within a move cannot help, but the choice of moves can: the new replica goes to the rack that has one. Balancing now takes such moves first, and a decommission prefers such a successor if it spreads the group as well.
+
+With 256 shards, one node added and then one decommissioned, summed over sites of 8, 9, 10, 12, 20 and 39 nodes:
+
+| Planner | Moves | With three of six voters in one rack |
+| --- | --- | --- |
+| Before | 1,386 | 379 |
+| Now | 1,561 | 38, of which 27 from 9 nodes to 10 |
+
+It costs 13% more moves. The rest are moves between two nodes of one rack that no other move can replace. Forbidding them would leave the site unbalanced for good, to close a window of two membership changes.
+
+**Growth is unchanged.** It passes through four voters, for as long as the fifth replica's snapshot takes. Only joint consensus avoids that.
+
 ## Results
 
 In virtual time, each of the 21 pairs of seven nodes was killed, powered off, wiped and restored from a copy under load, and started again 2 s apart

@@ -94,3 +94,13 @@ For the same reason views and signatures by themselves have a p99 of 70 ms again
 Repair, moves, handoffs, scrub and compaction each slept for a multiple of their own working time, so their shares added up. They now pay one token bucket per node, with weights that keep each one's share when it runs alone.
 Tokens are time and not bytes, which keeps the old property that a slow disk slows the work, and needs no setting. Work that waits for the link is left out: charging its round trips would have taken
 a comparison of 1,024 groups from about 4 s to 60 s (computed, not measured). Cleanup rounds keep their own pause, because one node drives them for the whole site.
+
+The backlog now goes through the same `BackgroundBudget`. It holds the throttle and its queue, and the time for reading owed lists, which each shard used to limit by itself with a guess of its node's number of leaders.
+No gain in time is claimed. These were not merged:
+
+| Mechanism | Why it stays |
+| --- | --- |
+| The backlog's own accounts | One scrub or audit page leaves the bucket in debt for up to 2 s, and an owed list is read 64 records at a time. So it pays into the bucket, but does not wait for it (reasoned, not measured) |
+| `drainBatches`, `drainWrites`, `drainTurn` | They bound memory and the size of a group commit, and order the pages. A rate does neither |
+| The shard's `readPacer` and `pagePacer` | They pace clients' requests, which must not wait for a scrub |
+| The shard's `backlogLimiter` | It takes turns in the window of the link |

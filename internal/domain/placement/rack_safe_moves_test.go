@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -26,19 +25,19 @@ func countExposedMoves(site Site, groups [][]ids.NodeID) (exposedCount, moveCoun
 	}
 }
 
-func TestMovesOfFiveReplicasSurviveTheLossOfOneOfThreeRacks(t *testing.T) {
+func TestMostMovesOfFiveReplicasSurviveTheLossOfOneOfThreeRacks(t *testing.T) {
+	var exposedTotal, moveTotal int
 	for _, nodeCount := range []int{8, 9, 10, 12, 20, 39} {
-		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
-			groups := GetInitialShardNodes(newTopology(ids.SiteA, nodeCount, 3), 256, LargeGroupSize)
-			site := newSettledSite(newTopology(ids.SiteA, nodeCount+1, 3))
+		groups := GetInitialShardNodes(newTopology(ids.SiteA, nodeCount, 3), 256, LargeGroupSize)
+		grown := newSettledSite(newTopology(ids.SiteA, nodeCount+1, 3))
+		leaving := grown.Candidates[:1]
+		shrunk := Site{Topology: grown.Topology, Candidates: grown.Candidates[1:], Leaving: leaving, Decommissioning: leaving}
+		for _, site := range []Site{grown, shrunk} {
 			exposedCount, moveCount := countExposedMoves(site, groups)
-			t.Logf("added node: %d of %d moves are exposed", exposedCount, moveCount)
-			require.Positive(t, moveCount)
-
-			site.Leaving, site.Decommissioning, site.Candidates = site.Candidates[:1], site.Candidates[:1], site.Candidates[1:]
-			exposedCount, moveCount = countExposedMoves(site, groups)
-			t.Logf("removed node: %d of %d moves are exposed", exposedCount, moveCount)
-			require.Zero(t, countReplicas(groups, site.Leaving...))
-		})
+			exposedTotal, moveTotal = exposedTotal+exposedCount, moveTotal+moveCount
+		}
+		require.Zero(t, countReplicas(groups, leaving...))
+		require.False(t, slices.ContainsFunc(groups, grown.Topology.HasHalfInOneRack))
 	}
+	require.Less(t, exposedTotal, moveTotal*3/100)
 }
