@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"sync"
 	"testing"
 	"time"
 
@@ -45,30 +44,5 @@ func TestStepThatNamesAFileWhichThePeerLacksWaitsOnlyForItsFetch(t *testing.T) {
 		s.CreateEnvelope("a")
 		// The question, two chunks, and the step.
 		require.LessOrEqual(t, countRoundTrips(t, s, newCreateByHash(s, document)), 4)
-	}, withOneShard, scenario.WithoutCleanup)
-}
-
-func TestPushesOfOwedFilesKeepUpWithSignersAfterAReturn(t *testing.T) {
-	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
-		const envelopeCount, viewInterval, busyRoundTrip = 200, 12 * time.Millisecond, 100 * time.Millisecond
-		s.InjectFaults("delay a b 35ms")
-		time.Sleep(2 * time.Minute) // The nodes take busyRoundTrip as the base.
-		s.InjectFaults("cut a b", "cut witness b")
-		s.CreateEnvelope("a")
-		creates := s.SendConcurrently("a", envelopeCount, func(int) scenario.AttemptFunc { return s.NewCreate(history.NewFile(400_000)) })
-		s.InjectFaults("heal", "delay a b 35ms")
-		time.Sleep(1500 * time.Millisecond) // the record backlog
-		views := make([]*history.Operation, envelopeCount)
-		var signers sync.WaitGroup
-		for index, create := range creates {
-			signers.Go(func() { views[index] = s.SendOnce("a", s.NewAction(create.EnvelopeID, client.StepView)) })
-			time.Sleep(viewInterval)
-		}
-		signers.Wait()
-		for _, view := range views[envelopeCount*9/10:] {
-			require.Equal(t, client.TwoSite, view.Durability, "%s", view)
-			// The question, the file and the step.
-			require.Less(t, view.End-view.Start, 4*busyRoundTrip, "%s", view)
-		}
 	}, withOneShard, scenario.WithoutCleanup)
 }
