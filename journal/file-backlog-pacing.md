@@ -93,3 +93,32 @@ Real processes did not confirm the share. One run on a busy shared machine, at 5
 That is inside the old default's range above, and misses both goals. The throttle for live calls (site-return.md) was on; I did not find out what limited the rate.
 
 **Reverted.** That default (e294184) loosened the test's delay limits for a gain that only the simulation showed. The earlier default and limits are back.
+
+## Steps that wait for owed files
+
+On 2 x 10 machines at 500 actions/s of 400 KB, the p99 stayed at 600 to 3,400 ms for 12 s after a return, while reads and the median had recovered after 5 s. The slowest steps spent 1.6 s in `confirmation`
+and 50 ms on local copies. So the paced backlog was not their cause. They waited for the push of their envelope's earlier files, or for the [confirmation of a named file](site-rebuild.md#the-waits-before-an-append).
+
+A node pushed at most 2 MiB, which is five files, and its window of pushes opened from one file at the pace of a moving average. In virtual time, one leader got 83 views/s of envelopes with
+an owed file of 400 KB each, at a round trip of 100 ms. Waits in ms, from one run each:
+
+| Variant | 10th view | 100th | 190th |
+| --- | --- | --- | --- |
+| Before | 1,150 | 1,980 | 2,713 |
+| 16 MiB alone | 1,151 | 1,170 | 391 |
+| The window follows the last 100 ms, alone | 1,052 | 1,719 | 2,451 |
+| **Both** | 1,053 | 303 | 304 |
+
+That scenario cost 10 s of CPU, so the commit "Test the opening of the push window without a cluster" removes it. Transfers without a permit keep the 2 MiB, since nothing else protects a slow link from them.
+
+`scripts/measure-return ./serafin 1300 500 100 9` on an idle 32-core machine, with 3 s of health and 4 s of load before the return, in three alternating runs. Live traffic takes about 185 of the 500 Mbit/s.
+The healthy p99 was 81 to 91 ms, and once 130. "After" has these changes and the two for named files, but not the [window that counts uploads](site-return.md).
+
+| | Link, Mbit/s | Share of the spare link | p99 of seconds 0 to 3 | 3 to 6 | 6 to 9 |
+| --- | --- | --- | --- | --- | --- |
+| Before (66852cb) | 417, 417, 407 | 73% | 414, 420, 375 | 305, 287, 277 | 279, 277, 152 |
+| **After** | 395, 406, 420 | 70% | 346, 483, 528 | 127, 135, 115 | 132, 117, 112 |
+| After, burst-tolerant | 448, 444, 449 | 83% | 811, 363, 432 | 152, 142, 125 | 127, 134, 149 |
+
+**Both goals are still missed.** From the third second the p99 is 1.3 to 1.6 times healthy, from about 3.3. The first 3 s did not improve, and two of three runs were worse; faster pushes may fill
+a link this slow, but that was not measured alone. The burst-tolerant pacer again trades latency for share, and stays off.

@@ -71,7 +71,7 @@ A throwaway build that traced each slow operation placed it before the append.
 | Cause | Change | Its gain alone, in virtual time |
 | --- | --- | --- |
 | A step asked the peer for an upload that the peer had just confirmed | The API node records the confirmation on one node of the file's group. The leader asks that node and the peer at once, and takes the first answer | 2 round trips to 1. Also in health, for a file over 1 MiB |
-| Asked for a shared document that it owed, the peer waited 150 ms for a transfer that nobody had started. This was the unexamined peak at the attach | The question says that the files are not in flight | 9 round trips to 4 for 1.5 MiB |
+| Asked for a shared document that it owed, the peer waited 150 ms for a transfer that nobody had started. This was the unexamined peak at the attach | The question says that the files are not in flight | Not measured alone. The p99 of creates below fell by about those 150 ms |
 
 Wrong guess: that a request with only files never has them in flight. The check for a signature has the same form, and can overtake the previous step's file. So the hint is a field.
 

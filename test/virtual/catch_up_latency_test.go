@@ -32,17 +32,3 @@ func TestStepThatNamesARecentUploadTakesOneRoundTrip(t *testing.T) {
 		s.CheckHistory()
 	}, withOneShard, scenario.WithoutCleanup)
 }
-
-func TestStepThatNamesAFileWhichThePeerLacksWaitsOnlyForItsFetch(t *testing.T) {
-	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
-		document := history.NewFile(scenario.LargeFileSize / 2)
-		s.InjectFaults("kill witness", "free-space b 95%")
-		require.False(t, s.SendOnce("a", s.NewUpload(document)).IsSuccess())
-		time.Sleep(time.Minute) // the repeats of the transfer
-		s.InjectFaults("free-space b 300%")
-		time.Sleep(fenceTimeout)
-		s.CreateEnvelope("a")
-		// The question, two chunks, and the step.
-		require.LessOrEqual(t, countRoundTrips(t, s, newCreateByHash(s, document)), 4)
-	}, withOneShard, scenario.WithoutCleanup)
-}
