@@ -19,9 +19,13 @@ type waiterTable struct {
 }
 
 // ExpectFile starts the lookup of a file in flight before Ensure needs its result. It does not block.
-func (r *Resolver) ExpectFile(key ids.FileKey) {
+// isSmall means that its size is at most MaxSimultaneousSize, or that it has probably arrived.
+func (r *Resolver) ExpectFile(key ids.FileKey, isSmall bool) {
 	if r.expected.addFile(key) {
-		options := queryOptions{mode: modePin, keys: []ids.FileKey{key}, arrivalWait: expectedArrivalWait, extraAskCount: replicaCount - writeQuorum}
+		options := queryOptions{mode: modePin, keys: []ids.FileKey{key}, arrivalWait: expectedArrivalWait}
+		if !isSmall {
+			options.extraAskCount = replicaCount - writeQuorum
+		}
 		r.quorum.startQuery(options, func([]location) { r.expected.removeFile(key) })
 	}
 }

@@ -22,7 +22,7 @@ func (s *EnvelopeService) announceStagedFile(target storeapi.StageTarget, file i
 		target.Key = s.newCreateKey(file.Key.GetTenant(), target.Request, 0)
 	}
 	if file.Size >= minAnnouncedSize || len(target.Request.Files) <= maxPrefetchedFileCount {
-		s.options.Shards.Announcer.AnnounceFile(s.getShard(target.Key), file.Key)
+		s.options.Shards.Announcer.AnnounceFile(s.getShard(target.Key), file.Key, file.Size <= blob.MaxSimultaneousSize)
 	}
 	if target.PrecedingBytes > 0 {
 		return 0
@@ -52,7 +52,7 @@ func (s *EnvelopeService) announceReferencedFiles(key ids.EnvelopeKey, request *
 		fileKey := ids.NewFileKey(key.GetTenant(), ids.Hash(file.Sha256))
 		if !slices.ContainsFunc(staged, func(candidate storeapi.StagedFile) bool { return candidate.Key == fileKey }) {
 			referenced = append(referenced, ids.FileInfo{Key: fileKey, Size: blob.UnknownSize})
-			s.options.Shards.Announcer.AnnounceFile(s.getShard(key), fileKey)
+			s.options.Shards.Announcer.AnnounceFile(s.getShard(key), fileKey, true)
 		}
 	}
 	s.options.Files.Resolver.PrefetchPins(referenced)

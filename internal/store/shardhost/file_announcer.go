@@ -14,7 +14,7 @@ import (
 
 // All methods are one-way, and start with the shard (4 bytes).
 const (
-	// methodAnnounceFile continues with a file key.
+	// methodAnnounceFile continues with a file key and, for a small file, a zero byte. Programs before cluster version 5 ignore the latter form.
 	methodAnnounceFile = transport.MethodShardAnnounceFile
 	// methodAnnounceSignature continues with an envelope key, an announcement id (8 bytes) and a step type (1 byte).
 	// It needs cluster version 5.
@@ -48,10 +48,14 @@ func (a *FileAnnouncer) chooseLeader(site ids.Site, id ids.Shard) ids.NodeID {
 	return a.router.chooseNode(site, id, 0)
 }
 
-// AnnounceFile does not block.
-func (a *FileAnnouncer) AnnounceFile(id ids.Shard, key ids.FileKey) {
+// AnnounceFile does not block. isSmall is that of blob.Resolver.ExpectFile.
+func (a *FileAnnouncer) AnnounceFile(id ids.Shard, key ids.FileKey, isSmall bool) {
+	payload := key[:]
+	if isSmall {
+		payload = append(payload, 0)
+	}
 	if leader := a.chooseLeader(a.router.self.GetSite().GetPeer(), id); leader != 0 {
-		a.sendMessage(leader, methodAnnounceFile, id, key[:])
+		a.sendMessage(leader, methodAnnounceFile, id, payload)
 	}
 }
 
@@ -95,14 +99,15 @@ func (a *FileAnnouncer) cutShard(payload []byte, restLength int) (id ids.Shard, 
 }
 
 func (a *FileAnnouncer) handleAnnouncement(request *transport.Request) {
-	id, key, isValid := a.cutShard(request.Payload, ids.FileKeyLength)
+	const largeFormLength = 4 + ids.FileKeyLength
+	id, key, isValid := a.cutShard(request.Payload[:min(len(request.Payload), largeFormLength)], ids.FileKeyLength)
 	if !isValid {
 		return
 	}
 	switch leader := a.router.chooseNode(a.router.self.GetSite(), id, 0); leader {
 	case 0:
 	case a.router.self:
-		a.router.host.options.Files.Resolver.ExpectFile(ids.FileKey(key))
+		a.router.host.options.Files.Resolver.ExpectFile(ids.FileKey(key), len(request.Payload) > largeFormLength)
 	default:
 		a.sendMessage(request.From, methodCorrectLeader, id, binary.BigEndian.AppendUint32(nil, uint32(leader)))
 	}

@@ -22,7 +22,7 @@ func TestAnnouncementsFollowTheCorrectedLeader(t *testing.T) {
 	follower.router.leaders[ids.SiteB][0].Store(uint32(leaderID))
 	sender.router.recordPeerLeader(0, followerID)
 	require.Eventually(t, func() bool {
-		sender.Announcer.AnnounceFile(0, ids.FileKey{1})
+		sender.Announcer.AnnounceFile(0, ids.FileKey{1}, false)
 		return isAnnounced.Load()
 	}, testTimeout, 10*time.Millisecond)
 }
