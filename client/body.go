@@ -101,6 +101,17 @@ func selectInlineFiles(files []File) []File {
 	return inlineFiles
 }
 
+// findLargestInlineFile returns nil if no file has content.
+func findLargestInlineFile(files []File) (fileHash *Hash) {
+	largestSize := int64(-1)
+	for index := range files {
+		if file := &files[index]; file.Content != nil && file.Size > largestSize {
+			fileHash, largestSize = &file.SHA256, file.Size
+		}
+	}
+	return fileHash
+}
+
 // requestStream is the streamed body of one attempt. A transport may go on reading it after it has returned a response.
 type requestStream struct {
 	watchedReader

@@ -37,6 +37,8 @@ type call struct {
 	method, path, query string
 	idempotencyKey      string
 	body                requestBody
+	// fileHash, unless nil, is that of the largest file that the call moves.
+	fileHash *Hash
 	// extraIdleTimeout is added to the time for which a responsive node may move no bytes.
 	extraIdleTimeout time.Duration
 	// getRange returns the Range header of the next attempt, or "". It may be nil.
@@ -157,6 +159,7 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 	}
 	defer response.Body.Close()
 	target.recordResponse(response.StatusCode)
+	target.recordName(response.Header)
 	body := &responseReader{watchedReader{reader: response.Body, watchdog: watchdog}}
 	watched := *response
 	watched.Body = body

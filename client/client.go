@@ -61,6 +61,9 @@ type Options struct {
 	// ReadinessInterval, if positive, makes a Client in use probe /readyz of all nodes of a site at this interval, as
 	// a load balancer does. Otherwise it probes only after a sign of trouble.
 	ReadinessInterval time.Duration
+	// DisableFileRouting sends a call with a file to a random node, instead of one that stores the file. That costs the
+	// cluster up to half as many bytes again, so set it only to measure what other clients get; see journal/file-routing.md.
+	DisableFileRouting bool
 	// VersionCacheSize is the number of envelopes whose highest seen version is sent as min_version.
 	// The default is 10,000; a negative value disables the cache.
 	VersionCacheSize int
@@ -119,6 +122,9 @@ func New(options Options) (*Client, error) {
 			return nil, err
 		}
 		pool.readinessInterval = options.ReadinessInterval
+		if !options.DisableFileRouting && len(site.URLs) >= minRoutedURLCount {
+			pool.fileRouter = new(fileRouter)
+		}
 		client.sites = append(client.sites, pool)
 	}
 	return client.WithToken(options.Token), nil

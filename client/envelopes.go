@@ -41,7 +41,7 @@ func (c *Client) sendWrite(ctx context.Context, path, idempotencyKey string, req
 		return Receipt{}, err
 	}
 	var receipt Receipt
-	write := &call{method: http.MethodPost, path: path, idempotencyKey: idempotencyKey, body: body, isCreate: path == envelopesPath}
+	write := &call{method: http.MethodPost, path: path, idempotencyKey: idempotencyKey, body: body, fileHash: findLargestInlineFile(files), isCreate: path == envelopesPath}
 	err = c.trackWrite(write, func() (err error) {
 		if receipt, err = sendForJSON[Receipt](ctx, c, write); err != nil {
 			return err

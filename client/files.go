@@ -90,7 +90,7 @@ func (c *Client) sendUpload(ctx context.Context, file File) (FileReceipt, *call,
 	if err != nil {
 		return FileReceipt{}, nil, err
 	}
-	upload := &call{method: http.MethodPut, path: getFilePath(file.SHA256), body: body}
+	upload := &call{method: http.MethodPut, path: getFilePath(file.SHA256), body: body, fileHash: &file.SHA256}
 	receipt, err := sendForJSON[FileReceipt](ctx, c, upload)
 	if err != nil {
 		return FileReceipt{}, nil, err
@@ -124,7 +124,7 @@ func checkFileReceipt(receipt FileReceipt, sentHash Hash, sentSize int64) error 
 // GetFileSize returns the size of a stored file.
 func (c *Client) GetFileSize(ctx context.Context, fileHash Hash) (int64, error) {
 	var size int64
-	err := c.send(ctx, &call{method: http.MethodHead, path: getFilePath(fileHash), handleResponse: func(response *http.Response) error {
+	err := c.send(ctx, &call{method: http.MethodHead, path: getFilePath(fileHash), fileHash: &fileHash, handleResponse: func(response *http.Response) error {
 		size = response.ContentLength
 		return nil
 	}})
@@ -161,7 +161,7 @@ func (c *Client) DownloadRange(ctx context.Context, fileHash Hash, offset, lengt
 }
 
 func (c *Client) runDownload(ctx context.Context, fileHash Hash, download *download) error {
-	request := &call{method: http.MethodGet, path: getFilePath(fileHash), getRange: download.getRange}
+	request := &call{method: http.MethodGet, path: getFilePath(fileHash), fileHash: &fileHash, getRange: download.getRange}
 	request.handleResponse = func(response *http.Response) error {
 		if download.getRange() != "" {
 			contentRange, position := response.Header.Get("Content-Range"), download.offset+download.byteCount

@@ -53,6 +53,10 @@ func (c *Client) runAttempts(ctx context.Context, call *call) error {
 	var firstFailureTime time.Time
 	for failureCount := 0; ; failureCount++ {
 		target, startTime := route.selectNode(c.sites), time.Now()
+		if firstFailureTime.IsZero() {
+			target = c.selectFileNode(target, call.fileHash)
+			route.previousNode = target
+		}
 		err := c.runAttempt(ctx, target, call)
 		if err == nil || c.retryTimeout == 0 || !isRetryable(err) || (call.canRetry != nil && !call.canRetry()) || (call.isConclusive != nil && call.isConclusive(err)) {
 			return err

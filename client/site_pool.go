@@ -30,6 +30,8 @@ const (
 type node struct {
 	site    *sitePool
 	baseURL *url.URL
+	// name is the latest nodeHeaderName field, or nil.
+	name atomic.Pointer[string]
 	// isAvoided is set by a network error, a fence or a failed probe, and cleared by a successful probe.
 	isAvoided atomic.Bool
 	// isSilent is true if the node sent no HTTP response to any request during the last probe.
@@ -70,6 +72,7 @@ type sitePool struct {
 	transport         http.RoundTripper
 	probeTimeout      time.Duration
 	readinessInterval time.Duration // 0 for none
+	fileRouter        *fileRouter   // nil if files go to random nodes
 	// isFenced is set by a 503 with that reason, and cleared by a successful probe.
 	isFenced atomic.Bool
 

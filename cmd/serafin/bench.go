@@ -151,6 +151,7 @@ func configureBenchMode(command *cobra.Command, defaultFileSize int64, defaultCo
 	flags.StringSliceVar(&options.ExcludedNodes, "exclude-nodes", nil, "nodes that receive no requests")
 	flags.StringSliceVar(&options.Tenants, "tenants", nil, "tenants that send requests (default: all)")
 	flags.DurationVar(&options.ReadinessInterval, "readiness-interval", 0, "probe /readyz at this interval, like a load balancer (0: only after a failure)")
+	flags.BoolVar(&options.UsesRandomNodes, "random-nodes", false, "send files to random nodes, like a load balancer, instead of nodes that store them")
 	flags.BoolVar(&options.Retries, "retries", false, "retry and fail over like an application, instead of counting each failed attempt")
 	flags.Int64Var(&options.FileSize, "file-size", defaultFileSize, "bytes per file")
 	flags.IntVar(&options.Concurrency, "concurrency", defaultConcurrency, "limit of requests in flight")

@@ -34,6 +34,8 @@ type Options struct {
 	Tenants []string `json:"tenants,omitempty"`
 	// Retries enables the client's retries and failover. Without it, each failed attempt is an error.
 	Retries bool `json:"retries"`
+	// UsesRandomNodes is client.Options.DisableFileRouting.
+	UsesRandomNodes bool `json:"random_nodes,omitzero"`
 	// ReadinessInterval is client.Options.ReadinessInterval.
 	ReadinessInterval time.Duration `json:"readiness_interval_ns,omitzero"`
 	FileSize          int64         `json:"file_size"`

@@ -106,7 +106,7 @@ func (g *generator) createClients(cluster *clusterfile.File) error {
 	if cluster.DialContext == nil {
 		options.Transport = &directTransport{tlsConfig: tlsConfig}
 	}
-	options.ReadinessInterval = g.options.ReadinessInterval
+	options.ReadinessInterval, options.DisableFileRouting = g.options.ReadinessInterval, g.options.UsesRandomNodes
 	options.VersionCacheSize = -1 // min_version would hide a stale read from the checks.
 	retryingClient, err := client.New(options)
 	if err != nil {

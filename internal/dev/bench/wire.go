@@ -23,7 +23,7 @@ const writeBufferSize = 64 << 10
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferSize) }}
 
 // retainedHeaderNames lists the response fields that the client reads. All others are skipped.
-var retainedHeaderNames = []string{"Content-Range", "Retry-After", timing.HeaderName}
+var retainedHeaderNames = []string{"Content-Range", "Retry-After", timing.HeaderName, "Serafin-Node"}
 
 // writeRequest requires a known ContentLength and valid header values.
 func writeRequest(socket io.Writer, request *http.Request) error {

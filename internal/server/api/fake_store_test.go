@@ -237,3 +237,7 @@ func (s *fakeStore) DeclarePeerDestroyed(ctx context.Context) (storeapi.Declarat
 func (s *fakeStore) AcceptLostFiles(ctx context.Context) ([]ids.Hash, error) {
 	return []ids.Hash{{1}}, s.runLocked(ctx, func() error { return nil })
 }
+
+func (s *fakeStore) ListFileReplicas(ctx context.Context) ([][]ids.NodeID, error) {
+	return [][]ids.NodeID{{ids.NewNodeID(ids.SiteA, 1)}}, s.runLocked(ctx, func() error { return nil })
+}

@@ -75,6 +75,9 @@ func (c *call) addTraceHeaders() {
 	values := string(c.trace.stages.AppendHeader(id))
 	c.exchange.AddHeader(requestIDHeaderName, values[:len(id)])
 	c.exchange.AddHeader(timing.HeaderName, values[len(id):])
+	if c.NodeName != "" {
+		c.exchange.AddHeader(nodeHeaderName, c.NodeName)
+	}
 }
 
 func (c *call) reportRequest() {

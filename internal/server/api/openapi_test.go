@@ -157,7 +157,8 @@ func TestServerMatchesDocument(t *testing.T) {
 	mode := testRequest{"PUT", "/v1/admin/site/mode", `{"mode":"active"}`, asJSON}.withHeaders(withToken(c.operatorToken))
 	declare := testRequest{"POST", "/v1/admin/site/declare-peer-destroyed", "", withToken(c.operatorToken)}
 	accept := testRequest{"POST", "/v1/admin/site/accept-lost-files", "", withToken(c.operatorToken)}
-	tenantRequests, operatorRequests := []testRequest{put, post, get, head, create, action, read, purge, bulk, list, events}, []testRequest{mode, declare, accept}
+	filePlacement := get.withPath("/v1/file-placement")
+	tenantRequests, operatorRequests := []testRequest{put, post, get, head, filePlacement, create, action, read, purge, bulk, list, events}, []testRequest{mode, declare, accept}
 	checkAll := func(expectedStatus int, requests ...testRequest) {
 		for _, request := range requests {
 			c.checkExchange(request, expectedStatus)
@@ -170,7 +171,7 @@ func TestServerMatchesDocument(t *testing.T) {
 
 	checkAll(409, purge)
 	checkAll(201, put, post, create, asMultipart(create))
-	checkAll(200, put, post, get, head, action, asMultipart(action), read, bulk, status, readiness, declare, accept,
+	checkAll(200, put, post, get, head, filePlacement, action, asMultipart(action), read, bulk, status, readiness, declare, accept,
 		action.withBody(strings.Replace(fullActionJSON, ":0,", ":3,", 1)).withHeaders(headers{"Idempotency-Key": "sign"}), read,
 		testRequest{method: "OPTIONS", path: "/healthz"}, testRequest{method: "OPTIONS", path: "/readyz"},
 		get.withPath("/healthz"), get.withPath("/v1/keys"), get.withPath("/openapi.json"))
