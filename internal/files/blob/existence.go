@@ -43,6 +43,11 @@ func (r *LocalReplica) describeLocalCopy(key ids.FileKey, now time.Time) answer 
 	return copyDescription{info.Origin, grace}.encodeAnswer()
 }
 
+// hasRecentUpload reports whether this node's copy alone proves that the file exists.
+func (r *LocalReplica) hasRecentUpload(key ids.FileKey) bool {
+	return isReplica(r.getFileNodes(key.GetGroup()), r.self) && r.describeLocalCopy(key, time.Now()) == recentUpload.encodeAnswer()
+}
+
 // collectEvidence asks the members of each file's group and, unless they prove that it exists, the nodes with misplaced files.
 func (c *QuorumClient) collectEvidence(ctx context.Context, keys []ids.FileKey) ([]location, error) {
 	if !c.hasOrigins() {
@@ -150,6 +155,9 @@ type UnprovenFile struct {
 // FindUnprovenFiles returns those of keys for which neither site has two confirmed copies or an upload inside the grace period.
 // While no copy is found and a node is silent, it repeats the search for searchRetryTimeout.
 func (d *Downloader) FindUnprovenFiles(ctx context.Context, keys []ids.FileKey) ([]UnprovenFile, error) {
+	if !slices.ContainsFunc(keys, func(key ids.FileKey) bool { return !d.quorum.local.hasRecentUpload(key) }) {
+		return nil, nil
+	}
 	for startTime := time.Now(); ; {
 		files, isIncomplete, err := d.searchBothSites(ctx, keys)
 		if err != nil || !isIncomplete || time.Since(startTime) > searchRetryTimeout {

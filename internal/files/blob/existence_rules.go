@@ -40,6 +40,9 @@ type copyDescription struct {
 	grace  graceState
 }
 
+// recentUpload describes a copy that cleanup cannot have deleted.
+var recentUpload = copyDescription{pack.OriginUpload, graceRunning}
+
 // answerFirstDescription and the answers below it encode a copyDescription.
 const answerFirstDescription answer = -16
 
@@ -98,7 +101,7 @@ func (e *copyEvidence) addCopy(held copyDescription) answer {
 		return answerAbsent
 	}
 	// The time of any other origin is that of the copying, which is only an upper bound of the upload time.
-	e.hasRecentUpload = e.hasRecentUpload || held == copyDescription{pack.OriginUpload, graceRunning}
+	e.hasRecentUpload = e.hasRecentUpload || held == recentUpload
 	e.mayHaveRecentUpload = e.mayHaveRecentUpload || held.grace != graceEnded
 	if held.origin.IsConfirmed() {
 		return 0

@@ -39,13 +39,14 @@ type Downloader struct {
 // to other replicas and then to the peer site. The error is problem.NotFound only if the file is
 // certainly at neither site. The reader uses ctx until it is closed.
 func (d *Downloader) Open(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
-	estimated, err := d.reserveFirstChunk(ctx, key)
-	if err != nil {
-		return nil, 0, err
-	}
+	return d.openFile(ctx, key, func() error { return nil })
+}
+
+// openFile calls approveFetch before it turns to the peer site.
+func (d *Downloader) openFile(ctx context.Context, key ids.FileKey, approveFetch func() error) (storeapi.FileReader, int64, error) {
 	first, fetchDeadline := newChunkRead(key, 0), time.Now().Add(maxFetchWait)
-	source, fetch, err := d.readFirstChunk(ctx, first)
-	if estimated.releaseAmount(); err != nil {
+	source, fetch, err := d.readFirstChunk(ctx, first, approveFetch)
+	if err != nil {
 		return nil, 0, err
 	}
 	file := ids.FileInfo{Key: key, Size: int64(first.answer)}
@@ -73,17 +74,29 @@ func (d *Downloader) reserveFirstChunk(ctx context.Context, key ids.FileKey) (re
 }
 
 // readFirstChunk returns the source of the further chunks, and the file's fetch if this site lacks it.
-func (d *Downloader) readFirstChunk(ctx context.Context, first *chunkRead) (chunkSource, *flight, error) {
+func (d *Downloader) readFirstChunk(ctx context.Context, first *chunkRead, approveFetch func() error) (chunkSource, *flight, error) {
+	memory, err := d.reserveFirstChunk(ctx, first.key)
+	if err != nil {
+		return nil, nil, err
+	}
 	requestTime := time.Now()
-	if d.quorum.readFromSite(ctx, transport.ChannelBulk, []*chunkRead{first}); first.answer.isHeld() {
+	d.quorum.readFromSite(ctx, transport.ChannelBulk, []*chunkRead{first})
+	if memory.releaseAmount(); first.answer.isHeld() {
 		return d.readLiveChunk, nil, nil
 	}
+	if err := approveFetch(); err != nil {
+		return nil, nil, err
+	}
+	if memory, err = d.reserveFirstChunk(ctx, first.key); err != nil {
+		return nil, nil, err
+	}
+	defer memory.releaseAmount()
 	if source := d.openCollected(ctx, first); source != nil {
 		return source, nil, nil
 	}
 	reportSiteMiss(ctx, first.key)
 	var fetch *flight
-	err := d.peer.fetchForRequest(ctx, first.key, requestTime, func(state *flight) error {
+	err = d.peer.fetchForRequest(ctx, first.key, requestTime, func(state *flight) error {
 		fetch = state
 		return state.shareFirstChunk(ctx, first)
 	})

@@ -138,11 +138,15 @@ func (s *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey) (storea
 		return nil, 0, err
 	}
 	ctx, lookups := s.prepareReferenceLookups(ctx)
-	if index, err := s.findDeletedFile(ctx, lookups, []ids.FileKey{key}); index >= 0 {
-		return nil, 0, cmp.Or(err, blob.NewNotFoundError(key))
-	}
-	reader, size, err := s.options.Files.Downloader.Open(ctx, key)
-	if !problem.HasCode(err, problem.NotFound) {
+	isUnproven := false
+	reader, size, err := s.options.Files.Downloader.OpenChecked(ctx, key, func() error {
+		index, err := s.findDeletedFile(ctx, lookups, []ids.FileKey{key})
+		if isUnproven = index >= 0; isUnproven {
+			return cmp.Or(err, blob.NewNotFoundError(key))
+		}
+		return nil
+	})
+	if isUnproven || !problem.HasCode(err, problem.NotFound) {
 		return reader, size, err
 	}
 	if isReferenced, checkErr := s.checkAbsentFile(ctx, lookups, key); checkErr != nil || !isReferenced {
