@@ -8,6 +8,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
 | OV1 | open | | [minimum-window](minimum-window.md) |
+| SN1 | open | | [Waits of over 1 s before the verdict on a slow node](hedges.md#not-solved) |
 | Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope` | [power-cuts](power-cuts.md) |
 | Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator`, `TestPowerCutDuringAReturnDoubtsNoVoidedCreate`, `TestPowerCutBeforeATakeoverArrivesNeedsNoOperator` | [power-cuts](power-cuts.md) |
 | Z14 | open | `TestTrustedAnchorsNeedNoOperatorAfterPowerCuts` | [power-cuts](power-cuts.md) |

@@ -78,7 +78,15 @@ Cells are ms. The healthy p99 was 72 to 77, except in the first run of `66852cb`
 | A cap and pauses at site a, and a delay at b; seven nodes | 373, 160, 79 | 174, 123, 84 | 2,107, 1,053, 1,416 | 1,998, 1,699, 1,518 |
 | All three at site a | 628, 947, 134 | 119, 118, 111 | 2,257, 3,646, 2,122 | 1,718, 1,838, 1,297 |
 
-**Three slow nodes still miss both targets.** At 800 Mbit/s nothing changes: that node has almost no queue, so its files are hardly late.
+A second series compared `69787b47`, the commit before these designs, with `3d8de87f`, four times in turn:
+
+| Fault | p99 from 2 s on, before | After | Longest wait before | After |
+| --- | --- | --- | --- | --- |
+| One of five at 200 Mbit/s | 80, 76, 74, 73 | 76, 74, 72, 73 | 1,261, 1,523, 1,452, 878 | 1,127, 924, 1,336, 831 |
+| A cap and pauses at site a, and a delay at b | 86, 101, 163, 174 | 91, 107, 78, 73 | 1,134, 1,870, 1,880, 1,395 | 1,166, 2,488, 1,157, 1,294 |
+
+Over both series, the median of the cap's longest wait fell from 1,437 to 933 ms, but **two runs of seven still miss 1 s**.
+**Three slow nodes still miss both targets,** and with two of them at one site the longest wait did not improve. At 800 Mbit/s nothing changes: that node has almost no queue, so its files are hardly late.
 
 ## Tried and dropped
 

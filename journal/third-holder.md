@@ -27,7 +27,7 @@ delays its answers to pins of that file until the upload has its third holder. T
 ## Test
 
 `TestNoShardWaitsForAFileOfTwoDeadMachines` covers both cases in virtual time. Each fails without its rule, with creates that are never confirmed. With the rules, all creates at other nodes
-are `two_site`, and the longest wait was 201 to 288 ms in six runs.
+are `two_site`, and the longest wait was 167 to 389 ms in 60 runs.
 
 ## Limits
 
