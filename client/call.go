@@ -115,6 +115,10 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 			return err
 		}
 	}
+	if call.fileHash != nil {
+		target.fileAttemptCount.Add(1)
+		defer target.fileAttemptCount.Add(-1)
+	}
 	ctx, cancel := context.WithCancelCause(parent)
 	startTime := time.Now()
 	call.site = target.site

@@ -4,6 +4,7 @@ package client
 // only chooses among the configured URLs, and any node serves any file. See journal/file-routing.md.
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"io"
@@ -44,8 +45,8 @@ type fileRouter struct {
 
 type recentFile struct{ hashPrefix, callCount uint64 }
 
-// selectReplica returns the name of a random node that stores fileHash, or "". needsFetch asks the caller to fetch the placement.
-func (r *fileRouter) selectReplica(fileHash Hash, now time.Time) (name string, needsFetch bool) {
+// findReplicas counts a call, and returns the names of the nodes that it should prefer. needsFetch asks the caller to fetch the placement.
+func (r *fileRouter) findReplicas(fileHash Hash, now time.Time) (names []string, needsFetch bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.callCount++; r.callCount >= minRoutedCallCount && !now.Before(r.nextFetchTime) {
@@ -57,12 +58,9 @@ func (r *fileRouter) selectReplica(fileHash Hash, now time.Time) (name string, n
 		*recent = recentFile{hashPrefix: prefix}
 	}
 	if recent.callCount++; recent.callCount > maxRoutedRepeatCount || len(r.groups) == 0 {
-		return "", needsFetch
+		return nil, needsFetch
 	}
-	if replicas := r.groups[(prefix>>48)*uint64(len(r.groups))>>16]; len(replicas) > 0 {
-		name = replicas[rand.IntN(len(replicas))]
-	}
-	return name, needsFetch
+	return r.groups[(prefix>>48)*uint64(len(r.groups))>>16], needsFetch
 }
 
 func (r *fileRouter) setGroups(groups [][]string, now time.Time) {
@@ -71,23 +69,41 @@ func (r *fileRouter) setGroups(groups [][]string, now time.Time) {
 	r.groups, r.nextFetchTime = groups, now.Add(placementLifetime)
 }
 
-// selectFileNode returns a healthy node at the site of fallback that stores fileHash, or fallback. It does not
-// try the other replicas, so that all nodes share the load of one that is avoided or not yet identified.
+// selectFileNode returns a healthy node at the site of fallback that stores fileHash, or fallback.
 func (c *Client) selectFileNode(fallback *node, fileHash *Hash) *node {
 	site := fallback.site
 	if fileHash == nil || site.fileRouter == nil {
 		return fallback
 	}
-	replica, needsFetch := site.fileRouter.selectReplica(*fileHash, time.Now())
+	replicas, needsFetch := site.fileRouter.findReplicas(*fileHash, time.Now())
 	if needsFetch {
 		go c.fetchFilePlacement(fallback)
 	}
-	for _, candidate := range site.nodes {
-		if name := candidate.name.Load(); name != nil && *name == replica && !candidate.isAvoided.Load() {
+	return cmp.Or(site.selectReplica(replicas), fallback)
+}
+
+// selectReplica returns the node in names with the fewest running attempts. It returns nil for the share of a node
+// that is avoided or not yet identified, so that the whole site takes that load.
+func (p *sitePool) selectReplica(names []string) *node {
+	if len(names) == 0 {
+		return nil
+	}
+	selected := p.findHealthyNode(names[rand.IntN(len(names))])
+	for _, name := range names {
+		if other := p.findHealthyNode(name); selected != nil && other != nil && other.fileAttemptCount.Load() < selected.fileAttemptCount.Load() {
+			selected = other
+		}
+	}
+	return selected
+}
+
+func (p *sitePool) findHealthyNode(name string) *node {
+	for _, candidate := range p.nodes {
+		if known := candidate.name.Load(); known != nil && *known == name && !candidate.isAvoided.Load() {
 			return candidate
 		}
 	}
-	return fallback
+	return nil
 }
 
 // fetchFilePlacement keeps the previous placement if it fails.

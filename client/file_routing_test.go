@@ -114,6 +114,19 @@ func TestFilesGoToNodesThatStoreThem(t *testing.T) {
 	})
 }
 
+func TestFilesAvoidAReplicaWithARunningTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := newRoutedSite(t, Options{}, `{"groups": [["a1"], ["a1", "a2"]]}`)
+		reader, blockedWriter := io.Pipe()
+		go func() { _, _ = site.client.DownloadFile(t.Context(), site.newFile(0, 10).SHA256, blockedWriter) }()
+		synctest.Wait()
+		requestCounts := site.collectHosts(site.downloadNewFile)
+		require.NoError(t, reader.Close())
+		require.Equal(t, map[string]int{"host2": 300}, requestCounts)
+		require.Len(t, site.collectHosts(site.downloadNewFile), 2)
+	})
+}
+
 func TestAllNodesShareAPopularFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		site := newRoutedSite(t, Options{}, `{"groups": [["a5"]]}`)

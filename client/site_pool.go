@@ -32,6 +32,8 @@ type node struct {
 	baseURL *url.URL
 	// name is the latest nodeHeaderName field, or nil.
 	name atomic.Pointer[string]
+	// fileAttemptCount counts the running attempts that move a file.
+	fileAttemptCount atomic.Int64
 	// isAvoided is set by a network error, a fence or a failed probe, and cleared by a successful probe.
 	isAvoided atomic.Bool
 	// isSilent is true if the node sent no HTTP response to any request during the last probe.
