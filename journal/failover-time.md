@@ -149,7 +149,7 @@ In virtual time, with 3 nodes per site, a round trip of 30 ms and 200 to 300 act
 | The grant, and the `Takeover` commits | 32 | Yes. The grant names the committed `Detach`. |
 
 The client leaves the silent site after 750 ms, and the leases expire after 735, so neither adds anything. The earlier sweep alone took the longest wait from
-1,175 to 1,311 ms (6 runs) to 1,152 to 1,271 ms (about 40 runs). So 1.2 s is the floor itself, before any computation. Counting the silence from the last reply would gain 0.1 s,
+1,175 to 1,311 ms (6 runs) to 1,152 to 1,271 ms (over 40 runs). So 1.2 s is the floor itself, before any computation. Counting the silence from the last reply would gain 0.1 s,
 and was not built, because it shortens the stall that the store survives.
 
 **A site that only its clients reach** held each request until 2 s after its verdict, or for 3.4 s if the step was appended, although the peer had taken over after 1.2 s.

@@ -115,3 +115,22 @@ show little. Those limits matter where a push is slow: on the 2 x 10 machines th
 (b2d4b406). The waits were no longer without it, so it was removed; the fetches were the signatures'. The first virtual run did not show the
 hot envelopes at all, because a small backlog attaches within 0.2 s there. Its two answers `file_not_found` came from the tests' short grace period.
 
+Three alternating runs of `OUTAGE_SECONDS=5 scripts/measure-outage` at 3,000 actions/s of 4 KiB, on one machine with 32 cores. The kill and the cut ran side by side.
+A star marks a run whose host was short of CPU. The p99 is the mean over the intervals of 100 ms in the 4 s after the repair, which overstates it; healthy, it was 77 to 107 ms without a star.
+`979bdfc5` also has unrelated changes; `66852cb`, at 2,000 actions/s, was about as slow as `04f48ff`. No action failed, and all audits were clean.
+
+| In ms | Fault | `04f48ff` | `979bdfc5` |
+| --- | --- | --- | --- |
+| Longest wait at the fault | Pause | 1,427, 1,501, 1,326* | 1,684*, 1,301, 1,259 |
+| | Kill | 1,525, 1,508, 1,415* | 1,400*, 1,305, 1,260 |
+| The same, of hot envelopes | Cut | 6,245, 6,225, 6,268* | 1,391*, 1,480, 1,324 |
+| Longest wait at the return | Pause | 2,288, 3,526, 2,694* | 804*, 437, 367 |
+| | Kill | 3,008, 3,544, 4,174* | 254*, 302, 264 |
+| | Cut | 3,542, 3,534, 7,619* | 892*, 1,062, 958 |
+| p99 after the return | Pause | 434, 2,095, 497* | 313*, 99, 102 |
+| | Kill | 771, 1,246, 2,450* | 117*, 131, 114 |
+| | Cut | 1,900, 1,396, 5,745* | 194*, 213, 174 |
+
+**Left.** The goal of 0.5 s is missed after a cut in which clients reached both sites. Some envelopes need both sites there and wait for the whole cut, and their
+later actions probably queue behind that retry; I did not confirm it. The p99 is 1.3, 1.5 and 2.2 to 2.5 times healthy, against a goal of 1.3. A step with owed files needs a round trip
+for their push before its own, and a lookup before that if they exceed 256 KiB.
