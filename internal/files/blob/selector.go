@@ -61,9 +61,9 @@ func (s *NodeSelector) isPreferred(node ids.NodeID) bool {
 	return s.options.Health.GetState(node) == nodehealth.Healthy
 }
 
-// getPartnerAt returns the peer node offset positions after the one with this node's number.
+// getPartnerAt returns the peer node offset positions after this node's own partner.
 func (e *environment) getPartnerAt(partners []ids.NodeID, offset int) ids.NodeID {
-	return partners[(int(e.self.GetNumber())-1+offset)%len(partners)]
+	return partners[(placement.FindPartnerIndex(e.self, e.options.GetSiteNodes(), partners)+offset)%len(partners)]
 }
 
 // selectPartner returns the first preferred partner that is not excluded, or else the first other one.
