@@ -197,6 +197,7 @@ func (g *Group) TransferLeadership(node ids.NodeID) {
 // startTransfer keeps the state machine serving, so that its accepted proposals can still apply.
 func (g *Group) startTransfer(target uint64) {
 	g.submitProposals()
+	g.sendDeferredMessages()
 	g.election.isTransferring, g.hasProbe = true, true
 	g.cancelReadIndex()
 	g.node.TransferLeader(target)

@@ -49,6 +49,7 @@ type followerState struct {
 	echoedIndex uint64
 	// silentTickCount counts the heartbeats since its last response.
 	silentTickCount int
+	route           followerRoute
 }
 
 // Wake makes a quiescent group check that its leader works. Call it when a request found no working leader.
@@ -88,7 +89,9 @@ func (g *Group) recordFollowerMessage(from uint64, message *WireMessage) {
 	follower := g.getFollower(from)
 	follower.silentTickCount = 0
 	if message.getRaftType() == raftpb.MsgHeartbeatResp {
-		follower.quiescenceIndex = message.QuiescenceIndex
+		follower.quiescenceIndex, follower.route.isHeartbeatPending = message.QuiescenceIndex, false
+	} else if !message.Reject {
+		follower.route.latency.recordAcknowledgement(message.Index, clock.ReadClock())
 	}
 }
 
@@ -153,6 +156,7 @@ func (g *Group) handleTick() {
 
 func (g *Group) tickLeader() {
 	g.quiescence.idleTickCount++
+	g.sendDeferredMessages()
 	g.host.writer.sendAppends() // In case the writer is blocked by a stalled disk.
 	for _, member := range g.listOtherMembers() {
 		follower := g.getFollower(member)
@@ -187,6 +191,7 @@ func (g *Group) tickFollower() {
 func (g *Group) handleLivenessChange() {
 	switch {
 	case g.role == raft.StateLeader:
+		g.sendDeferredMessages()
 		for _, member := range g.listOtherMembers() {
 			if !g.isUp(member) {
 				g.getFollower(member).quiescenceIndex = 0

@@ -15,7 +15,7 @@ func (g *Group) processReady() {
 	if g.node.HasReady() {
 		apply = g.dispatchReady(g.node.Ready())
 	}
-	g.hasProbe = false
+	g.hasProbe, g.standby.isRanked = false, false
 	g.outbox.sendFrames(g.host)
 	if apply != nil {
 		g.applyEntries(apply.Entries)
@@ -47,8 +47,7 @@ func (g *Group) dispatchReady(ready raft.Ready) (apply *raftpb.Message) {
 		switch message.GetType() {
 		case raftpb.MsgApp:
 			if g.isAppendNeeded(message) {
-				g.host.writer.queueAppend(g.encodeMessage(message))
-				hasAppend = true
+				hasAppend = g.routeAppend(message) || hasAppend
 			}
 		case raftpb.MsgStorageAppend:
 			g.submitWrite(message, ready.HardState)
@@ -87,6 +86,8 @@ func (g *Group) queueMessage(message *raftpb.Message) {
 		if g.isIdleLeader() && wire.Commit == g.log.lastIndex {
 			wire.QuiescenceIndex = wire.Commit
 		}
+		g.routeHeartbeat(message.GetTo(), routed)
+		return
 	case raftpb.MsgHeartbeatResp:
 		wire.QuiescenceIndex, wire.HasLostEntries = g.quiescence.index, wire.Term == g.lostTerm
 	default:

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -85,12 +86,17 @@ func (g *Group) stepRemoteMessage(message *raftpb.Message, wire *WireMessage) {
 
 func (g *Group) handleFollowerResponse(from uint64, wire *WireMessage) {
 	g.recordFollowerMessage(from, wire)
-	g.hasProbe = g.hasProbe || wire.Reject || wire.getRaftType() == raftpb.MsgHeartbeatResp
+	g.hasProbe = g.hasProbe || wire.Reject || wire.getRaftType() == raftpb.MsgHeartbeatResp && g.isProbeDue(from)
 	if wire.HasLostEntries {
 		// Raft never lowers a follower's match index within a term, so only a new term can repair it.
 		g.logger.Warn("a follower lost acknowledged entries, so the leader starts a new term", "follower", decodeMember(from).String())
 		g.stepDown()
 	}
+}
+
+// isProbeDue is false while the last append to a follower is probably in flight, and not lost.
+func (g *Group) isProbeDue(follower uint64) bool {
+	return clock.ReadClock()-g.getFollower(follower).route.lastAppendTime >= tickInterval/2
 }
 
 // detectLostEntries removes from a heartbeat a commit index beyond the log, on which Raft would panic.

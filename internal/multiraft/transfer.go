@@ -39,6 +39,7 @@ func (g *Group) sendTimeoutNowIfDue() {
 // queueCommitHeartbeats makes the followers apply and compare all that this leader has applied. Each follower
 // gets one, because any may be elected next.
 func (g *Group) queueCommitHeartbeats() {
+	g.sendDeferredMessages()
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id != g.leader {
 			commitIndex := min(progress.Match, g.log.applied.Index)
