@@ -16,7 +16,7 @@ const (
 	// The block cache includes the memtables, for which Pebble reserves space in the cache. If they leave
 	// none, every lookup reads its Bloom filters and index blocks from the file system again.
 	memTablesPerCache = 8
-	// A flush and a new log each take a memtable's size at once. That must be a small part of the disk's reserve of 5%.
+	// A flush takes a memtable's size at once. That must be a small part of the disk's reserve of 5%.
 	minMemTablesPerDisk = 320
 	minMemTableSize     = 1 << 20
 	// bloomBitsPerKey gives about 1% false positives.
@@ -57,7 +57,7 @@ func OpenReadOnlyDB(fs vfs.FS, directory string) (*pebble.DB, error) {
 func newDBOptions(fs vfs.FS, cacheBytes int64) *pebble.Options {
 	memTableSize := cacheBytes / memTablesPerCache
 	options := &pebble.Options{
-		FS:                 fs,
+		FS:                 nonPreallocatingFS{fs},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{},
 		CacheSize:          memTablesPerCache * memTableSize,
