@@ -161,6 +161,10 @@ func (g *Group) sendDeferredMessages() {
 	hasAppend := false
 	for id, follower := range g.quiescence.followers {
 		route := &follower.route
+		if route.deferredAppend != nil && g.isServing {
+			// A heartbeat commits only what its follower has acknowledged, so the standby would apply one tick late.
+			route.deferredAppend.Commit = max(route.deferredAppend.Commit, g.log.applied.Index)
+		}
 		hasAppend = g.queueDeferredAppend(getNode(id), route) || hasAppend
 		if route.deferredHeartbeat != nil && g.isReadPending(g.standby.deferredRead) {
 			g.outbox.add(routedMessage{getNode(id), route.deferredHeartbeat})

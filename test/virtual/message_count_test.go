@@ -1,0 +1,93 @@
+package virtual
+
+import (
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
+)
+
+func withFiveReplicas(options *testcluster.Options) {
+	options.NodesPerSite, options.ReplaceAfter, options.GCInterval = 7, time.Hour, time.Hour
+}
+
+// readNodeMetric returns the first sample whose line starts with prefix.
+func readNodeMetric(t *testing.T, s *scenario.Scenario, node clusterfile.Node, prefix string) float64 {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+"/metrics", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+s.File.OperatorToken)
+	response, err := (&http.Transport{DialContext: s.File.DialContext, DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(prefix) + `.* (\S+)$`).FindSubmatch(body)
+	require.NotNil(t, match, "node %s exports no %s", node.Name, prefix)
+	value, err := strconv.ParseFloat(string(match[1]), 64)
+	require.NoError(t, err)
+	return value
+}
+
+// countMessagesPerRequest sends requests to site a in series, and includes the periodic messages of method.
+func countMessagesPerRequest(t *testing.T, s *scenario.Scenario, method string, newAttempt func() scenario.AttemptFunc) float64 {
+	t.Helper()
+	const requestCount = 60
+	countMessages := func() (count float64) {
+		for _, node := range s.File.Nodes {
+			count += readNodeMetric(t, s, node, `serafin_rpc_received_messages_total{method="`+method+`"`)
+		}
+		return count
+	}
+	earlierCount := countMessages()
+	for range requestCount {
+		operation := s.SendOnce("a1", newAttempt())
+		require.True(t, operation.IsSuccess(), "%s", operation)
+	}
+	count := (countMessages() - earlierCount) / requestCount
+	t.Logf("%s: %.1f messages per request", method, count)
+	return count
+}
+
+// A round to all four followers at both sites takes 16 messages. The ticks during one request add 5 to a view.
+func TestRequestsInvolveOnlyAQuorumOfFiveReplicas(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		envelopeID := s.CreateEnvelope("a")
+		assert.Less(t, countMessagesPerRequest(t, s, "RaftFrame", func() scenario.AttemptFunc { return s.NewRead(envelopeID) }), 11.0)
+		assert.Less(t, countMessagesPerRequest(t, s, "RaftFrame", func() scenario.AttemptFunc { return s.NewAction(envelopeID, client.StepView) }), 19.0)
+		s.CheckHistory()
+	}, withOneShard, withFiveReplicas, scenario.WithoutCleanup)
+}
+
+// The limit is below a Raft tick and the detection of a silent node.
+func TestSilentFollowerDelaysARequestOnlyUntilTheHedge(t *testing.T) {
+	const waitLimit = linkRoundTrip + 20*time.Millisecond
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		envelopeID := s.CreateEnvelope("b")
+		for _, node := range s.File.Nodes {
+			if node.Site != "a" || readNodeMetric(t, s, node, "serafin_shards_led") > 0 {
+				continue
+			}
+			for _, attempt := range []scenario.AttemptFunc{s.NewRead(envelopeID), s.NewAction(envelopeID, client.StepView)} {
+				s.ViewEnvelope("b1", envelopeID)
+				time.Sleep(time.Second)
+				s.ApplyFaults("cut " + node.Name + " a")
+				operation := s.SendOnce("b1", attempt)
+				s.ApplyFaults("heal")
+				require.True(t, operation.IsSuccess(), "%s", operation)
+				s.ReportTiming("wait without "+node.Name, operation.End-operation.Start, waitLimit)
+			}
+		}
+		s.CheckHistory()
+	}, withOneShard, withFiveReplicas, scenario.WithoutCleanup)
+}
