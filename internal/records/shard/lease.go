@@ -47,6 +47,8 @@ type peerLease struct {
 	inFlightProbeCount int
 	isProbeRequested   bool
 	lastRoundTrip      time.Duration
+	// hadWaiters describes the latest probe.
+	hadWaiters bool
 	// The leader sends no probe before earliestProbeTime.
 	earliestProbeTime, lastProbeTime time.Time
 	// waiters need the result of a probe that is sent after they arrived.
@@ -111,6 +113,20 @@ func (s *peerLease) getProbeInterval() time.Duration {
 	}
 }
 
+// isRenewalDue is true at multiples of the interval, so that the shards of a node share their wake-ups and writes.
+// The probe of a read replaces the next renewal, if its lease lasts until the following one is answered.
+func (s *peerLease) isRenewalDue() bool {
+	interval := s.getProbeInterval()
+	if interval == 0 {
+		return false
+	}
+	delay := interval - time.Duration(s.lastProbeTime.Nanosecond())%interval
+	if s.hadWaiters && s.probeNumber == s.probeCount && delay+interval+2*s.lastRoundTrip < leaseDuration {
+		delay += interval
+	}
+	return s.isDue(s.lastProbeTime.Add(delay))
+}
+
 func (s *peerLease) sendProbe() {
 	if s.peer.isGone() || !s.confirmer.canExchange() {
 		for _, callback := range s.callbacks {
@@ -124,12 +140,10 @@ func (s *peerLease) sendProbe() {
 		return
 	}
 	isUrgent := hasWaiters || s.isProbeRequested || s.peer.isAbsent && !s.peer.isOutOfService()
-	// Probes are due at multiples of the interval, so that the shards of a node share their wake-ups and writes.
-	interval := s.getProbeInterval()
-	isNeeded := isUrgent || interval > 0 && s.isDue(s.lastProbeTime.Add(interval-time.Duration(s.lastProbeTime.Nanosecond())%interval))
-	if !isNeeded || !s.isDue(s.earliestProbeTime) {
+	if !isUrgent && !s.isRenewalDue() || !s.isDue(s.earliestProbeTime) {
 		return
 	}
+	s.hadWaiters = hasWaiters
 	s.probeCount++
 	s.inFlightProbeCount++
 	number, sendTime, sendClocks, waiters, callbacks := s.probeCount, s.now, s.machine.options.Clocks.readAll(), s.waiters, s.callbacks
