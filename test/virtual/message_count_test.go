@@ -13,6 +13,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -90,4 +91,12 @@ func TestSilentFollowerDelaysARequestOnlyUntilTheHedge(t *testing.T) {
 		}
 		s.CheckHistory()
 	}, withOneShard, withFiveReplicas, scenario.WithoutCleanup)
+}
+
+// A pair of probes every 25 ms takes over 5 messages per create.
+func TestLinkWithoutAQueueIsProbedOncePerInterval(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		newCreate := func() scenario.AttemptFunc { return s.NewCreate(history.NewFile(scenario.SmallFileSize)) }
+		assert.Less(t, countMessagesPerRequest(t, s, "TransferProbe", newCreate), 3.0)
+	}, withOneShard, scenario.WithoutCleanup)
 }

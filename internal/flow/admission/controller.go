@@ -69,6 +69,7 @@ type Controller struct {
 
 	mutex      sync.Mutex
 	roundTrips roundTripFilter
+	probes     probeSchedule
 	// siteRoundTrip is the part of a round trip that a slow machine adds, and that a lower limit would not remove.
 	siteRoundTrip            windowedMinimum
 	siteMedian               slidingMedian
@@ -142,7 +143,7 @@ func (c *Controller) recordRoundTrip(now time.Time, crossesLink bool, result Pro
 
 func (c *Controller) sendProbe(crossesLink bool) {
 	if startProbe := c.startProbe.Load(); startProbe != nil {
-		(*startProbe)(crossesLink, func(result ProbeResult) { c.recordRoundTrip(time.Now(), crossesLink, result) })
+		(*startProbe)(crossesLink, func(result ProbeResult) { c.recordProbeResult(time.Now(), crossesLink, result) })
 	}
 }
 
@@ -158,8 +159,7 @@ func (c *Controller) runUpdates() {
 	defer ticker.Stop()
 	for idleCount := 0; idleCount < idleIntervalCount; idleCount++ {
 		for range probesPerInterval {
-			c.sendProbe(true)
-			c.sendProbe(false)
+			c.sampleRoundTrips(time.Now())
 			<-ticker.C
 		}
 		if c.updateLimits(time.Now()) {
