@@ -59,6 +59,8 @@ type call struct {
 	isLongPoll bool
 	// isCreate is set for a create and a bulk send.
 	isCreate bool
+	// includesRecord sends the preference return=representation.
+	includesRecord bool
 	// getRows returns the rowsHeaderName field of the next attempt, or "". It may be nil.
 	getRows func() string
 	// prepareAttempt runs before each attempt, and its error counts as that of the attempt. It may be nil.
@@ -230,6 +232,9 @@ func (c *Client) buildRequest(ctx context.Context, target *node, call *call) *ht
 	setHeader("Content-Type", call.body.contentType)
 	if call.isCreate {
 		setHeader(otherSiteHeaderName, c.strictMode.getOtherSiteValue(call.outcome.includesOtherSite(target.site)))
+	}
+	if call.includesRecord {
+		setHeader("Prefer", "return=representation")
 	}
 	if call.getRows != nil {
 		setHeader(rowsHeaderName, call.getRows())

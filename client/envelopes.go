@@ -18,7 +18,7 @@ const (
 // CreateEnvelope creates an envelope. Documents with content are stored by the same request.
 // An error of the request itself is a *WriteError.
 func (c *Client) CreateEnvelope(ctx context.Context, request CreateRequest) (Receipt, error) {
-	return c.sendWrite(ctx, envelopesPath, request.IdempotencyKey, &request, request.Documents)
+	return c.sendWrite(ctx, envelopesPath, request.IdempotencyKey, request.IncludesRecord, &request, request.Documents)
 }
 
 // ApplyAction appends an action to an envelope. Files with content are stored by the same request.
@@ -28,10 +28,10 @@ func (c *Client) ApplyAction(ctx context.Context, envelopeID string, request Act
 	if err != nil {
 		return Receipt{}, err
 	}
-	return c.sendWrite(ctx, path+"/actions", request.IdempotencyKey, &request, request.Files)
+	return c.sendWrite(ctx, path+"/actions", request.IdempotencyKey, request.IncludesRecord, &request, request.Files)
 }
 
-func (c *Client) sendWrite(ctx context.Context, path, idempotencyKey string, request any, files []File) (Receipt, error) {
+func (c *Client) sendWrite(ctx context.Context, path, idempotencyKey string, includesRecord bool, request any, files []File) (Receipt, error) {
 	idempotencyKey, err := resolveIdempotencyKey(idempotencyKey)
 	if err != nil {
 		return Receipt{}, err
@@ -41,7 +41,7 @@ func (c *Client) sendWrite(ctx context.Context, path, idempotencyKey string, req
 		return Receipt{}, err
 	}
 	var receipt Receipt
-	write := &call{method: http.MethodPost, path: path, idempotencyKey: idempotencyKey, body: body, fileHash: findLargestInlineFile(files), isCreate: path == envelopesPath}
+	write := &call{method: http.MethodPost, path: path, idempotencyKey: idempotencyKey, body: body, fileHash: findLargestInlineFile(files), isCreate: path == envelopesPath, includesRecord: includesRecord}
 	err = c.trackWrite(write, func() (err error) {
 		if receipt, err = sendForJSON[Receipt](ctx, c, write); err != nil {
 			return err
@@ -59,6 +59,20 @@ func (c *Client) acceptReceipt(receipt Receipt) error {
 		return newVerificationError("receipt has envelope_id %q and version %d", receipt.EnvelopeID, receipt.Version)
 	}
 	c.versions.raiseVersion(receipt.EnvelopeID, receipt.Version)
+	if receipt.Record == nil {
+		return nil
+	}
+	if steps := receipt.Record.Steps; len(steps) < receipt.Version || steps[receipt.Version-1].Hash != receipt.StepHash {
+		return newVerificationError("the receipt's record has no step with version %d and hash %s", receipt.Version, receipt.StepHash)
+	}
+	return c.acceptRecord(receipt.Record, receipt.EnvelopeID, receipt.Version)
+}
+
+func (c *Client) acceptRecord(record *Record, envelopeID string, minVersion int) error {
+	if record.ID != envelopeID || record.Version < minVersion {
+		return newVerificationError("record has id %q and version %d, expected %q and at least %d", record.ID, record.Version, envelopeID, minVersion)
+	}
+	c.versions.raiseVersion(envelopeID, record.Version)
 	return nil
 }
 
@@ -70,6 +84,17 @@ func (c *Client) GetEnvelope(ctx context.Context, envelopeID string) (*Record, e
 
 // GetEnvelopeAtLeast is GetEnvelope with a minimum version that was learned elsewhere.
 func (c *Client) GetEnvelopeAtLeast(ctx context.Context, envelopeID string, minVersion int) (*Record, error) {
+	return c.readRecord(ctx, envelopeID, minVersion, "")
+}
+
+// GetSessionEnvelope is GetEnvelopeAtLeast without a round trip between the sites. The record may lack another client's
+// step after that version. If minVersion is 0 and this Client remembers no version, the read is fresh.
+func (c *Client) GetSessionEnvelope(ctx context.Context, envelopeID string, minVersion int) (*Record, error) {
+	return c.readRecord(ctx, envelopeID, minVersion, "consistency=session&")
+}
+
+// readRecord sends queryPrefix only with a minimum version.
+func (c *Client) readRecord(ctx context.Context, envelopeID string, minVersion int, queryPrefix string) (*Record, error) {
 	path, err := getEnvelopePath(envelopeID)
 	if err != nil {
 		return nil, err
@@ -83,15 +108,14 @@ func (c *Client) GetEnvelopeAtLeast(ctx context.Context, envelopeID string, minV
 		return err
 	}}
 	if minVersion = max(minVersion, c.versions.getVersion(envelopeID)); minVersion > 0 {
-		request.query = "min_version=" + strconv.Itoa(minVersion)
+		request.query = queryPrefix + "min_version=" + strconv.Itoa(minVersion)
 	}
 	if err := c.send(ctx, request); err != nil {
 		return nil, err
 	}
-	if record.ID != envelopeID || record.Version < minVersion {
-		return nil, newVerificationError("record has id %q and version %d, expected %q and at least %d", record.ID, record.Version, envelopeID, minVersion)
+	if err := c.acceptRecord(record, envelopeID, minVersion); err != nil {
+		return nil, err
 	}
-	c.versions.raiseVersion(envelopeID, record.Version)
 	return record, nil
 }
 

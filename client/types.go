@@ -156,7 +156,9 @@ type FileReceipt struct {
 // CreateRequest describes a new envelope.
 type CreateRequest struct {
 	// IdempotencyKey is random if empty.
-	IdempotencyKey string            `json:"-"`
+	IdempotencyKey string `json:"-"`
+	// IncludesRecord asks for Receipt.Record.
+	IncludesRecord bool              `json:"-"`
 	Title          string            `json:"title"`
 	Parties        []Party           `json:"parties"`
 	Documents      []File            `json:"documents"`
@@ -171,7 +173,9 @@ type CreateRequest struct {
 // ActionRequest describes an action on an envelope.
 type ActionRequest struct {
 	// IdempotencyKey is random if empty.
-	IdempotencyKey string   `json:"-"`
+	IdempotencyKey string `json:"-"`
+	// IncludesRecord asks for Receipt.Record.
+	IncludesRecord bool     `json:"-"`
 	Type           StepType `json:"type"`
 	// PartyID is empty for StepVoid and StepSeal.
 	PartyID string `json:"party_id,omitzero"`
@@ -194,6 +198,9 @@ type Receipt struct {
 	Durability Durability     `json:"durability"`
 	// BulkSendID is set in the receipts of a bulk send, and is the same for all its rows and repeats.
 	BulkSendID string `json:"bulk_send_id,omitzero"`
+	// Record is the envelope as of Version or later. It is nil unless the request had IncludesRecord, and the site could confirm
+	// the envelope's files at once.
+	Record *Record `json:"record,omitzero"`
 }
 
 // Step is an entry of an envelope's audit trail.

@@ -36,6 +36,7 @@ func newActionCommand(actionType client.StepType, usage, summary string, checkAr
 	command.Flags().IntVar(&request.ExpectedVersion, "expected-version", 0, "fail unless the envelope has this version")
 	addMapFlag(command, &request.Metadata, "metadata", "add the metadata entry `KEY=VALUE`")
 	addIdempotencyKeyFlag(command, &request.IdempotencyKey, "random")
+	addRecordFlag(command, &request.IncludesRecord)
 	connection := setSessionRun(command, func(ctx context.Context, session cli.Session, arguments []string) (err error) {
 		if command.Flags().Changed("expected-version") && request.ExpectedVersion < 1 {
 			return errors.New("--expected-version must be at least 1")

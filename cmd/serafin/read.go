@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -12,8 +13,19 @@ import (
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "get ENVELOPE", Short: "Print an envelope with its audit trail", Args: requireArguments(1, 1)}
 	minVersion := command.Flags().Int("min-version", 0, "fail instead of printing an older version")
+	var isSessionRead bool
+	command.Flags().Func("consistency", "`MODE` session asks only one site, and may omit steps after --min-version (default: a fresh read)", func(text string) error {
+		if isSessionRead = text == "session"; !isSessionRead {
+			return errors.New("expected session")
+		}
+		return nil
+	})
+	setFlagChoices(command, "consistency", "session")
 	connection := setSessionRun(command, func(ctx context.Context, session cli.Session, arguments []string) error {
-		return session.PrintEnvelope(ctx, arguments[0], *minVersion)
+		if isSessionRead && *minVersion < 1 {
+			return errors.New("--consistency session requires a --min-version of at least 1")
+		}
+		return session.PrintEnvelope(ctx, arguments[0], *minVersion, isSessionRead)
 	})
 	command.ValidArgsFunction = newEnvelopeCompleter(connection, "", false)
 	return command

@@ -59,6 +59,7 @@ func newSendCommand() *cobra.Command {
 	}
 	addEnvelopeFlags(command, &options)
 	addIdempotencyKeyFlag(command, &options.Request.IdempotencyKey, "random")
+	addRecordFlag(command, &options.Request.IncludesRecord)
 	connection := setSessionRun(command, func(ctx context.Context, session cli.Session, arguments []string) error {
 		options.DocumentPaths = arguments
 		return session.SendEnvelope(ctx, options)
@@ -69,6 +70,10 @@ func newSendCommand() *cobra.Command {
 
 func addIdempotencyKeyFlag(command *cobra.Command, target *string, defaultDescription string) {
 	command.Flags().StringVar(target, "idempotency-key", "", "a repeat with this key applies nothing twice, except a send that a site accepted while cut off (default: "+defaultDescription+")")
+}
+
+func addRecordFlag(command *cobra.Command, target *bool) {
+	command.Flags().BoolVar(target, "record", false, "print the envelope's record with the receipt")
 }
 
 func addDateFlags(command *cobra.Command, options *bulkcsv.Options) {

@@ -20,8 +20,12 @@ import (
 const maxPageSize = 1000
 
 // PrintEnvelope prints a record of at least minVersion.
-func (s Session) PrintEnvelope(ctx context.Context, envelopeID string, minVersion int) error {
-	record, err := s.Client.GetEnvelopeAtLeast(ctx, envelopeID, minVersion)
+func (s Session) PrintEnvelope(ctx context.Context, envelopeID string, minVersion int, isSessionRead bool) error {
+	getEnvelope := s.Client.GetEnvelopeAtLeast
+	if isSessionRead {
+		getEnvelope = s.Client.GetSessionEnvelope
+	}
+	record, err := getEnvelope(ctx, envelopeID, minVersion)
 	if err != nil {
 		return err
 	}

@@ -112,7 +112,8 @@ func (s Session) SendEnvelope(ctx context.Context, options EnvelopeOptions) erro
 		return err
 	}
 	defer documents.closeAll()
-	return s.printReceipt(s.Client.CreateEnvelope(ctx, request))
+	receipt, err := s.Client.CreateEnvelope(ctx, request)
+	return s.printReceipt(receipt, request.IncludesRecord, err)
 }
 
 // ApplyAction appends an action with the files at filePaths. request.PartyID may be a party's email address.
@@ -123,10 +124,12 @@ func (s Session) ApplyAction(ctx context.Context, envelopeID string, request cli
 	}
 	defer attachments.closeAll()
 	request.Files = attachments.files
+	applyAction := s.Client.ApplyAction
 	if strings.Contains(request.PartyID, "@") {
-		return s.printReceipt(s.applyActionByAddress(ctx, envelopeID, request))
+		applyAction = s.applyActionByAddress
 	}
-	return s.printReceipt(s.Client.ApplyAction(ctx, envelopeID, request))
+	receipt, err := applyAction(ctx, envelopeID, request)
+	return s.printReceipt(receipt, request.IncludesRecord, err)
 }
 
 // applyActionByAddress resolves the address in request.PartyID again whenever another step precedes the action.
@@ -255,7 +258,7 @@ func removeKey(err error) error {
 	return err
 }
 
-func (s Session) printReceipt(receipt client.Receipt, err error) error {
+func (s Session) printReceipt(receipt client.Receipt, isRecordRequested bool, err error) error {
 	if isOutcomeUnknown(err) {
 		return fmt.Errorf("%w\nThe write may have taken effect. Repeat the command with that key as --idempotency-key", err)
 	}
@@ -264,6 +267,12 @@ func (s Session) printReceipt(receipt client.Receipt, err error) error {
 	}
 	line := fmt.Sprintf("%s  version %d  %s  %s", receipt.EnvelopeID, receipt.Version, receipt.Status, receipt.Durability)
 	s.printResult(receipt, "%s", line)
+	if receipt.Record != nil && !s.isJSON {
+		s.printLine("")
+		s.printRecord(receipt.Record)
+	} else if receipt.Record == nil && isRecordRequested {
+		s.printNote("The receipt has no record. Read it with: serafin get %s --min-version %d", receipt.EnvelopeID, receipt.Version)
+	}
 	if err := s.flushResults(); err != nil {
 		return fmt.Errorf("%w\nThe write has taken effect, so do not repeat it. Its receipt: %s", err, line)
 	}

@@ -55,6 +55,10 @@ func testActions(t *testing.T, w *workspace) {
 	require.Equal(t, "completed", w.runJSON("seal", id, "final.pdf")["status"])
 
 	record := w.runJSON("get", id, "--min-version", "6")
+	require.Equal(t, record, w.runJSON("get", id, "--min-version", "6", "--consistency", "session"))
+	w.requireFailure("requires a --min-version", "get", id, "--consistency", "session")
+	require.Subset(t, w.runJSON(append(send, "--record")...)["record"], object{"id": id, "title": "lease.pdf"})
+	require.Regexp(t, `(?s)version 1  sent.*Ada Lovelace`, w.runText(append(send, "--record")...))
 	require.Equal(t, "lease.pdf", record["title"])
 	require.Equal(t, object{"note": "a,b=c"}, record["metadata"])
 	require.Contains(t, record["expires_at"], "2100-01-31T16:00:00")

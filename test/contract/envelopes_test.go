@@ -209,7 +209,7 @@ func testPurge(t *testing.T, c *cluster) {
 				require.Equal(t, 204, answer.status, "%s", answer.body)
 			}
 			for _, reader := range c.getEndpoints() {
-				for _, r := range []request{newGet(getEnvelopePath(id)), newGet(getEnvelopePath(id) + "?min_version=2"), create, action} {
+				for _, r := range []request{newGet(getEnvelopePath(id)), newGet(getEnvelopePath(id) + "?min_version=2"), newSessionGet(id, 1), create, action} {
 					reader.send(t, r).requireProblem(t, "purged")
 				}
 			}

@@ -47,7 +47,7 @@ func TestAPI(t *testing.T) {
 	// These measure or exhaust a resource of the whole cluster.
 	c.runSerially(t, testStatus, testLargestFile, testOverload)
 	c.runInParallel(t,
-		testStalledRequests, testSlowUpload, testPublicRoutes, testAuthentication, testTenancy, testUnknownResources, testFreshReads,
+		testStalledRequests, testSlowUpload, testPublicRoutes, testAuthentication, testTenancy, testUnknownResources, testFreshReads, testSessionReads, testRecordsInReceipts,
 		testFileUpload, testFileRanges, testInvalidFiles,
 		testRecord, testCanonicalJSON, testSigningOrder, testTerminalStates, testExpectedVersion, testConcurrentActions,
 		testInvalidCreates, testInvalidActions, testMultipart, testInvalidMultipart, testPurge,

@@ -23,12 +23,24 @@ func TestLostFileShowsInStatusUntilItIsUploadedAgain(t *testing.T) {
 	document := history.NewFile(scenario.SmallFileSize)
 	id := s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID
 	s.DamageCopies(document, scenario.CorruptCopy, "a1", "a2", "a3", "b1", "b2", "b3")
-	s.RequireRefusals("a", s.NewRead(id))
+	s.RequireRefusals("a", s.NewRead(id), s.NewSessionRead(id, 1))
 	s.waitForLostFiles("a", client.StateCatchingUp, 1)
 	s.WaitForSuccess("b", s.NewUpload(document))
 	for _, site := range history.Sites {
 		s.waitForLostFiles(site, client.StateInSync, 0)
 	}
+}
+
+func TestReceiptOmitsARecordWhoseFileMustBeFetched(t *testing.T) {
+	s := startScenario(t, scenario.WithoutCleanup)
+	document := history.NewFile(scenario.SmallFileSize)
+	id, api := s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID, s.NewSiteClient("a")
+	s.InjectFaults("kill b")
+	s.ViewEnvelope("a", id)
+	s.DamageCopies(document, scenario.CorruptCopy, "a1", "a2", "a3")
+	receipt, err := api.ApplyAction(t.Context(), id, client.ActionRequest{Type: client.StepView, PartyID: "p1", IncludesRecord: true})
+	require.NoError(t, err)
+	require.Nil(t, receipt.Record)
 }
 
 func TestAcceptingALostFileEndsTheCatchUp(t *testing.T) {

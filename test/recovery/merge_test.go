@@ -126,7 +126,7 @@ func TestForkIsKeptAtBothSitesUntilResolved(t *testing.T) {
 	for _, site := range history.Sites {
 		f.waitUntilForked(site, create)
 		for index, id := range envelopeIDs {
-			f.waitUntilForked(site, f.NewRead(id), f.NewPurge(id), signatures["a"][index], signatures["b"][index])
+			f.waitUntilForked(site, f.NewRead(id), f.NewSessionRead(id, 1), f.NewPurge(id), signatures["a"][index], signatures["b"][index])
 			f.requireBranches(site, id, seals["a"][index], seals["b"][index])
 			require.Contains(t, f.requireCommand("fork", "list"), id)
 		}

@@ -60,6 +60,13 @@ func (s *Scenario) NewRead(envelopeID string) AttemptFunc {
 	}
 }
 
+// NewSessionRead gets the record of an envelope with consistency=session.
+func (s *Scenario) NewSessionRead(envelopeID string, minVersion int) AttemptFunc {
+	return func(target history.Target) *history.Operation {
+		return s.Recorder.ReadSessionEnvelope(s.t.Context(), target, envelopeID, minVersion)
+	}
+}
+
 // NewPurge purges an envelope.
 func (s *Scenario) NewPurge(envelopeID string) AttemptFunc {
 	return func(target history.Target) *history.Operation {

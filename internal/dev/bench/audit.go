@@ -75,7 +75,7 @@ func (a *auditor) auditItems(ctx context.Context, itemCount int, result *Result,
 }
 
 func (a *auditor) auditEnvelope(ctx context.Context, api *client.Client, model *envelopeModel) (fileCount int64, err error) {
-	record, result := a.generator.readRecord(ctx, api, model)
+	record, result := a.generator.readRecord(ctx, api, model, false)
 	if result.err != nil {
 		return 0, result.err
 	}

@@ -131,7 +131,7 @@ func (g *generator) fillEnvelope(ctx context.Context, tenantIndex, fileCount, ch
 		for fileIndex := range computeShare(fileCount, changeCount, changeIndex) {
 			request.files = append(request.files, g.files.newFile(fmt.Sprintf("page-%d.pdf", fileIndex)))
 		}
-		if g.measureNow(class, tenantIndex, func(api *client.Client) outcome { return sendWrite(ctx, api, model, request) }).err != nil {
+		if g.measureNow(class, tenantIndex, func(api *client.Client) outcome { return g.sendWrite(ctx, api, model, request) }).err != nil {
 			for range changeCount - changeIndex - 1 {
 				g.recorder.recordSkip(time.Now())
 			}

@@ -36,6 +36,8 @@ type Options struct {
 	Retries bool `json:"retries"`
 	// UsesRandomNodes is client.Options.DisableFileRouting.
 	UsesRandomNodes bool `json:"random_nodes,omitzero"`
+	// IncludesRecords asks for the record with each receipt of a create or an action.
+	IncludesRecords bool `json:"records,omitzero"`
 	// ReadinessInterval is client.Options.ReadinessInterval.
 	ReadinessInterval time.Duration `json:"readiness_interval_ns,omitzero"`
 	FileSize          int64         `json:"file_size"`
@@ -91,6 +93,8 @@ type MixOptions struct {
 	UploadShare float64 `json:"upload_share"`
 	// ReadsPerAction is the mean number of reads and downloads after an action, from 0 to 2.
 	ReadsPerAction float64 `json:"reads_per_action"`
+	// UsesSessionReads makes each read but the audit's a session read at the highest version seen.
+	UsesSessionReads bool `json:"session_reads,omitzero"`
 	// Audit rereads every acknowledged envelope and its files after the run.
 	Audit bool `json:"audit"`
 	// AuditSites are the sites that the audit reads. Empty means all.

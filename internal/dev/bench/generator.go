@@ -193,7 +193,7 @@ type write struct {
 	isUploadedFirst bool
 }
 
-func sendWrite(ctx context.Context, api *client.Client, model *envelopeModel, request write) outcome {
+func (g *generator) sendWrite(ctx context.Context, api *client.Client, model *envelopeModel, request write) outcome {
 	var result outcome
 	ctx, result.stages = captureStages(ctx)
 	files := slices.Clone(request.files)
@@ -214,23 +214,33 @@ func sendWrite(ctx context.Context, api *client.Client, model *envelopeModel, re
 	key := model.getIdempotencyKey(requestIndex)
 	var receipt client.Receipt
 	if request.stepType == client.StepCreate {
-		receipt, result.err = api.CreateEnvelope(ctx, client.CreateRequest{IdempotencyKey: key, Title: model.title, Parties: envelopeParties, Documents: files, ExpiresAt: request.expiryTime})
+		receipt, result.err = api.CreateEnvelope(ctx, client.CreateRequest{IdempotencyKey: key, IncludesRecord: g.options.IncludesRecords, Title: model.title, Parties: envelopeParties, Documents: files, ExpiresAt: request.expiryTime})
 	} else {
-		receipt, result.err = api.ApplyAction(ctx, id, client.ActionRequest{IdempotencyKey: key, Type: request.stepType, PartyID: request.partyID, Files: files})
+		receipt, result.err = api.ApplyAction(ctx, id, client.ActionRequest{IdempotencyKey: key, IncludesRecord: g.options.IncludesRecords, Type: request.stepType, PartyID: request.partyID, Files: files})
 	}
 	result.endTime, result.isSingleSite = time.Now(), receipt.Durability == client.SingleSite
 	if result.err == nil {
 		result.err = model.checkReceipt(requestIndex, receipt)
 	}
+	if result.err == nil && receipt.Record != nil {
+		result.err = model.checkRecord(receipt.Version, receipt.Record, g.keys)
+	} else if result.err == nil && g.options.IncludesRecords {
+		// An application would read the omitted record, so that time counts.
+		_, read := g.readRecord(ctx, api, model, true)
+		result.endTime, result.err = read.endTime, read.err
+	}
 	return result.addEnvelopeID(id)
 }
 
-func (g *generator) readRecord(ctx context.Context, api *client.Client, model *envelopeModel) (*client.Record, outcome) {
+func (g *generator) readRecord(ctx context.Context, api *client.Client, model *envelopeModel, isSessionRead bool) (record *client.Record, result outcome) {
 	id, versionFloor := model.getState()
-	ctx, stages := captureStages(ctx)
-	record, err := api.GetEnvelope(ctx, id)
-	result := outcome{stages: stages, endTime: time.Now(), err: err}
-	if err == nil {
+	ctx, result.stages = captureStages(ctx)
+	if isSessionRead {
+		record, result.err = api.GetSessionEnvelope(ctx, id, versionFloor)
+	} else {
+		record, result.err = api.GetEnvelope(ctx, id)
+	}
+	if result.endTime = time.Now(); result.err == nil {
 		result.err = model.checkRecord(versionFloor, record, g.keys)
 	}
 	return record, result.addEnvelopeID(id)

@@ -70,7 +70,7 @@ func (r *mixRun) startHotEnvelope() *hotEnvelope {
 		}
 		now := time.Now()
 		envelope.createResult = r.measureOperation(classCreate, envelope.model.tenantIndex, now, now, func(api *client.Client) outcome {
-			return sendWrite(ctx, api, envelope.model, write{stepType: client.StepCreate, files: []client.File{envelope.document}})
+			return r.sendWrite(ctx, api, envelope.model, write{stepType: client.StepCreate, files: []client.File{envelope.document}})
 		})
 		if envelope.createResult.err == nil {
 			r.retainForAudit(envelope.model)
@@ -98,7 +98,7 @@ func (r *mixRun) runHotView(ctx context.Context, envelope *hotEnvelope, intended
 	view := write{stepType: client.StepView, partyID: envelopeParties[rand.IntN(len(envelopeParties))].ID}
 	readyTime := getLaterTime(intendedTime, envelope.createResult.endTime)
 	result := r.measureOperation(classHotView, model.tenantIndex, intendedTime, readyTime, func(api *client.Client) outcome {
-		return sendWrite(ctx, api, model, view)
+		return r.sendWrite(ctx, api, model, view)
 	})
 	if result.err != nil || !sampleBool(r.mix.ReadsPerAction) {
 		return

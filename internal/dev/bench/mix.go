@@ -239,7 +239,7 @@ func (r *mixRun) runEnvelope(ctx context.Context, arrivalTime time.Time, model *
 			return
 		}
 		result := r.measureOperation(class, model.tenantIndex, intendedTime, getLaterTime(intendedTime, previousEndTime), func(api *client.Client) outcome {
-			return sendWrite(ctx, api, model, request)
+			return r.sendWrite(ctx, api, model, request)
 		})
 		if result.err != nil {
 			r.skipActions(arrivalTime, actionIndex+1)
@@ -277,7 +277,7 @@ func (r *mixRun) startFollowUps(model *envelopeModel, request write, documents [
 
 func (r *mixRun) measureRead(ctx context.Context, class string, model *envelopeModel, startTime time.Time) {
 	r.measureOperation(class, model.tenantIndex, startTime, startTime, func(api *client.Client) outcome {
-		_, result := r.readRecord(ctx, api, model)
+		_, result := r.readRecord(ctx, api, model, r.mix.UsesSessionReads)
 		return result
 	})
 }

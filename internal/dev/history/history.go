@@ -80,6 +80,8 @@ type Operation struct {
 	Request    *Request    `json:",omitzero"`
 	MinVersion int         `json:",omitzero"`
 	FileHash   client.Hash `json:",omitzero"`
+	// IsSession marks a Read with consistency=session. The record of a receipt is such a Read, with the interval of its write.
+	IsSession bool `json:",omitzero"`
 	// ListingStart is the Start of the read at the same site whose record listed FileHash, or 0.
 	ListingStart time.Duration `json:",omitzero"`
 
@@ -134,6 +136,8 @@ type Request struct {
 	SealMode    client.SealMode `json:",omitzero"`
 	// ReportsAttempts makes the attempts of a create set Operation.ReportsOtherSite, as the Go client does.
 	ReportsAttempts bool `json:",omitzero"`
+	// IncludesRecord sends Prefer: return=representation.
+	IncludesRecord bool `json:",omitzero"`
 	// Email is the new address of a reassignment.
 	Email string `json:",omitzero"`
 }
@@ -182,6 +186,9 @@ func (o *Operation) String() string {
 	text := fmt.Sprintf("%s %s at %s", o.Interval, o.Kind, o.Node)
 	if o.EnvelopeID != "" {
 		text += " envelope " + o.EnvelopeID
+	}
+	if o.IsSession {
+		text += fmt.Sprintf(" session from version %d", o.MinVersion)
 	}
 	if o.Request != nil {
 		text += fmt.Sprintf(" request %s (%s %s)", o.Request.ID, o.Request.Type, o.Request.PartyID)

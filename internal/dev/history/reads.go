@@ -14,18 +14,47 @@ import (
 
 // ReadEnvelope makes one attempt to get a record. A minVersion of 0 is not sent.
 func (r *Recorder) ReadEnvelope(ctx context.Context, target Target, envelopeID string, minVersion int) *Operation {
-	operation := &Operation{Kind: Read, Target: target, EnvelopeID: envelopeID, MinVersion: minVersion}
-	path := "/v1/envelopes/" + envelopeID
+	var query string
 	if minVersion != 0 {
-		path += fmt.Sprintf("?min_version=%d", minVersion)
+		query = fmt.Sprintf("?min_version=%d", minVersion)
 	}
-	if body, isSuccess := r.fetchAnswer(ctx, operation, httpRequest{method: http.MethodGet, path: path}); isSuccess {
-		var err error
-		if operation.Result, err = r.verifyRecord(body, envelopeID); err != nil {
-			operation.Defect = err.Error()
-		}
+	return r.fetchRecord(ctx, &Operation{Kind: Read, Target: target, EnvelopeID: envelopeID, MinVersion: minVersion}, query)
+}
+
+// ReadSessionEnvelope makes one attempt to get a record with consistency=session.
+func (r *Recorder) ReadSessionEnvelope(ctx context.Context, target Target, envelopeID string, minVersion int) *Operation {
+	operation := &Operation{Kind: Read, Target: target, EnvelopeID: envelopeID, MinVersion: minVersion, IsSession: true}
+	return r.fetchRecord(ctx, operation, fmt.Sprintf("?consistency=session&min_version=%d", minVersion))
+}
+
+func (r *Recorder) fetchRecord(ctx context.Context, operation *Operation, query string) *Operation {
+	if body, isSuccess := r.fetchAnswer(ctx, operation, httpRequest{method: http.MethodGet, path: "/v1/envelopes/" + operation.EnvelopeID + query}); isSuccess {
+		r.setRecord(operation, body)
 	}
 	return r.addOperation(operation)
+}
+
+func (r *Recorder) setRecord(operation *Operation, body []byte) {
+	var err error
+	if operation.Result, err = r.verifyRecord(body, operation.EnvelopeID); err != nil {
+		operation.Defect = err.Error()
+	}
+}
+
+// addReceiptRecord takes the record in the receipt of write, which may be nil.
+func (r *Recorder) addReceiptRecord(write *Operation, record *client.Record) {
+	if record == nil || write.Result == nil {
+		return
+	}
+	read := &Operation{
+		Kind: Read, Target: write.Target, Interval: write.Interval, EnvelopeID: write.EnvelopeID, MinVersion: write.Result.Version, IsSession: true, Status: http.StatusOK,
+	}
+	read.IsAudit = false            // The audit's reads must be fresh.
+	body, _ := record.MarshalJSON() // It fails only for a record that was not parsed.
+	if r.setRecord(read, body); !write.Request.IncludesRecord {
+		read.Defect = "the receipt has a record that was not requested"
+	}
+	r.addOperation(read)
 }
 
 // verifyRecord checks the hash chain, the transitions and the seal, and adds the steps to the history.

@@ -42,6 +42,7 @@ func (r *Recorder) SendWrite(ctx context.Context, target Target, envelopeID stri
 			operation.Defect = "parse receipt: " + err.Error()
 		} else {
 			setReceipt(operation, receipt)
+			r.addReceiptRecord(operation, receipt.Record)
 		}
 	}
 	return r.addOperation(operation)
@@ -199,6 +200,9 @@ func (r *Request) encodePost(path string, payload any) httpRequest {
 	header := map[string]string{"Content-Type": contentType}
 	if r.Key != "" {
 		header["Idempotency-Key"] = r.Key
+	}
+	if r.IncludesRecord {
+		header["Prefer"] = "return=representation"
 	}
 	return httpRequest{method: http.MethodPost, path: path, body: encoded, header: header}
 }

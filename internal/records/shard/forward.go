@@ -120,6 +120,8 @@ func (f *forwarder) sendForwardBatch(waiters []suspension) {
 		o.isAtPeer, timeout = true, max(timeout, o.deadline.Sub(f.now))
 		forwarded := o.NewAttempt(o.isAmbiguous)
 		forwarded.PinEpoch, forwarded.MayExistAtReceiver = 0, o.mayExistAtPeer
+		// Default reads may share the result of a forwarded read.
+		forwarded.SessionVersion, forwarded.IncludesRecord = 0, false
 		if o.MergeRequest.canOmitSteps() && !o.needsAllSteps {
 			forwarded.MergeRequest = f.machine.omitCommonSteps(o.key, o.MergeRequest)
 		}

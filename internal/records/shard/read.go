@@ -49,7 +49,8 @@ func (e *operationEvaluator) evaluateRead(o *operation) {
 		e.rejectOperation(o, target, e.machine.newUnknownEnvelopeError(o.key))
 		return
 	}
-	afterVersion, lastVersion := o.RecordRange.GetAfterVersion(), cmp.Or(o.RecordRange.GetLastVersion(), target.getVersion())
+	sessionVersion := e.selectSessionVersion(o, target)
+	afterVersion, lastVersion := o.RecordRange.GetAfterVersion(), cmp.Or(o.RecordRange.GetLastVersion(), sessionVersion, target.getVersion())
 	maxSize := math.MaxInt
 	if o.RecordRange != nil {
 		maxSize = RecordPageSize
@@ -58,21 +59,32 @@ func (e *operationEvaluator) evaluateRead(o *operation) {
 	isLaterPage := o.RecordRange.GetLastVersion() != 0 && lastVersion <= target.getVersion() &&
 		e.protocol.IsFinal(target.getBirth(), target.steps[lastVersion-1].location, e.peer.getEvidence())
 	switch {
-	case !isLaterPage && !e.ensureFreshness(o, target):
+	case sessionVersion != 0 && !e.ensureLeadership(o):
+		// A deposed leader may not know that the envelope has been purged or forked.
+	case sessionVersion == 0 && !isLaterPage && !e.ensureFreshness(o, target):
+	case e.expectsSessionVersion(o, target):
+		e.operations.parkOperation(o)
 	case afterVersion >= lastVersion || lastVersion > target.getVersion():
 		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonVersionUnavailable,
 			"envelope %s has no versions from %d to %d", o.key.GetID(), afterVersion+1, lastVersion))
 	case !e.readPacer.admitRead(e.now, min(target.size, maxSize)):
 		e.operations.parkOperation(o)
 	default:
-		steps := target.mustLoadSteps(e.machine.storage, int(afterVersion), int(lastVersion), maxSize)
-		record := &Record{HomeSite: uint32(e.protocol.GetHome(target.getBirth())), Steps: getEncodedSteps(steps)}
-		if afterVersion+uint32(len(steps)) < lastVersion {
-			record.Remainder = &RecordRemainder{LastVersion: target.getVersion(), LastHash: target.getLastHash(), EncodedSize: int64(target.encodedSize)}
-		}
+		record := e.loadRecordPage(target, afterVersion, lastVersion, maxSize)
 		// The read waits for the steps that it found, not for later ones.
 		e.operations.awaitFinality(o, target, lastVersion, func() { e.operations.finishOperation(o, &Result{Record: record}) })
 	}
+}
+
+// loadRecordPage returns the steps after afterVersion, up to lastVersion or until their size reaches maxSize.
+func (e *operationEvaluator) loadRecordPage(target *history, afterVersion, lastVersion uint32, maxSize int) *Record {
+	steps := target.mustLoadSteps(e.machine.storage, int(afterVersion), int(lastVersion), maxSize)
+	record := &Record{HomeSite: uint32(e.protocol.GetHome(target.getBirth())), Steps: getEncodedSteps(steps)}
+	if afterVersion+uint32(len(steps)) < lastVersion {
+		last := target.mustLoadSteps(e.machine.storage, int(lastVersion-1), int(lastVersion), math.MaxInt)[0]
+		record.Remainder = &RecordRemainder{LastVersion: lastVersion, LastHash: last.hash[:], EncodedSize: int64(target.encodedSize)}
+	}
+	return record
 }
 
 // awaitLease suspends an operation that only the peer's lease or a takeover lets this site answer.

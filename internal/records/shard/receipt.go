@@ -66,7 +66,7 @@ func (e *operationEvaluator) issueReceipt(o *operation, key ids.EnvelopeKey, ste
 	case o.fileChecks.checkBeforeReceipt(e, o, key, steps):
 		e.operations.finishOperation(o, &Result{Receipt: &Receipt{
 			Origin: uint32(key.GetOrigin()), EpochMask: uint32(key.GetMask(o.key)), Version: version, Status: last.status, StepHash: last.hash[:], IsTwoSite: isTwoSite,
-		}})
+		}, Record: e.loadReceiptRecord(o, key, steps)})
 	}
 }
 

@@ -25,11 +25,11 @@ func (discardingStore) StageFile(_ context.Context, _ ids.Tenant, _ storeapi.Sta
 	return storeapi.StagedFile{}, err
 }
 
-func (discardingStore) CreateEnvelope(context.Context, ids.Tenant, *envelope.Request, []storeapi.StagedFile, storeapi.PeerAttempt) (storeapi.Receipt, error) {
+func (discardingStore) CreateEnvelope(context.Context, ids.Tenant, *envelope.Request, []storeapi.StagedFile, storeapi.WriteOptions) (storeapi.Receipt, error) {
 	return storeapi.Receipt{}, nil
 }
 
-func (discardingStore) ApplyAction(context.Context, ids.EnvelopeKey, *envelope.Request, []storeapi.StagedFile) (storeapi.Receipt, error) {
+func (discardingStore) ApplyAction(context.Context, ids.EnvelopeKey, *envelope.Request, []storeapi.StagedFile, storeapi.WriteOptions) (storeapi.Receipt, error) {
 	return storeapi.Receipt{}, nil
 }
 

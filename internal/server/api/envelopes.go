@@ -28,7 +28,7 @@ func (c *call) createEnvelope() error {
 		return err
 	}
 	c.hasSubmittedWrite = true
-	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, staged, peerAttempt)
+	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, staged, storeapi.WriteOptions{PeerAttempt: peerAttempt, IncludesRecord: prefersRepresentation(c.exchange)})
 	if err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func (c *call) applyAction() error {
 		return err
 	}
 	c.hasSubmittedWrite = true
-	receipt, err := c.Store.ApplyAction(c.ctx, key, request, staged)
+	receipt, err := c.Store.ApplyAction(c.ctx, key, request, staged, storeapi.WriteOptions{IncludesRecord: prefersRepresentation(c.exchange)})
 	if err != nil {
 		return err
 	}
@@ -60,27 +60,15 @@ func (c *call) getEnvelope() error {
 	if err != nil {
 		return err
 	}
-	minVersion, err := parseMinVersion(c.request.RawQuery)
+	options, err := parseReadOptions(c.request.RawQuery)
 	if err != nil {
 		return err
 	}
-	record, err := c.Store.GetEnvelope(c.ctx, key, minVersion)
+	record, err := c.Store.GetEnvelope(c.ctx, key, options)
 	if err != nil {
 		return err
 	}
-	// The response stays in memory for as long as the client takes to read it.
-	if record.EncodedSize > maxUnchargedRecordSize {
-		if err := c.reserveRecordMemory(record.EncodedSize); err != nil {
-			return err
-		}
-	}
-	if record.LoadSteps != nil {
-		return c.streamRecord(key.GetID(), record)
-	}
-	c.writeAppended(http.StatusOK, func(buffer []byte) []byte {
-		return envelope.AppendRecordJSON(buffer, key.GetID(), record.HomeSite, record.Steps)
-	})
-	return nil
+	return c.writeRecord(http.StatusOK, key.GetID(), record, nil)
 }
 
 func (c *call) purgeEnvelope() error {
@@ -141,6 +129,10 @@ func (c *call) readEnvelopeBody(envelopeKey ids.EnvelopeKey, parse requestParser
 
 func (c *call) writeReceipt(status int, receipt storeapi.Receipt) {
 	c.hasStoredData = true
+	// The write has succeeded, so a record that cannot be loaded is omitted.
+	if receipt.Record != nil && c.writeRecord(status, receipt.EnvelopeID, *receipt.Record, new(receipt)) == nil {
+		return
+	}
 	c.writeAppended(status, func(buffer []byte) []byte {
 		return append(appendReceiptMembers(append(buffer, '{'), receipt), '}')
 	})

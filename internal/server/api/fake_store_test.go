@@ -93,15 +93,15 @@ func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.Fil
 	return fakeFile{bytes.NewReader(content)}, int64(len(content)), err
 }
 
-func (s *fakeStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, _ storeapi.PeerAttempt) (storeapi.Receipt, error) {
-	return s.ApplyAction(ctx, newFakeKey(tenant, request, 0), request, staged)
+func (s *fakeStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, options storeapi.WriteOptions) (storeapi.Receipt, error) {
+	return s.ApplyAction(ctx, newFakeKey(tenant, request, 0), request, staged, options)
 }
 
 func newFakeKey(tenant ids.Tenant, request *envelope.Request, rowIndex int) ids.EnvelopeKey {
 	return ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(ids.SiteA, tenant, string(request.RequestId), rowIndex))
 }
 
-func (s *fakeStore) ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []storeapi.StagedFile) (receipt storeapi.Receipt, err error) {
+func (s *fakeStore) ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []storeapi.StagedFile, options storeapi.WriteOptions) (receipt storeapi.Receipt, err error) {
 	err = s.runLocked(ctx, func() error {
 		s.staged = staged
 		step, err := s.appendStep(key, request)
@@ -109,6 +109,9 @@ func (s *fakeStore) ApplyAction(ctx context.Context, key ids.EnvelopeKey, reques
 			receipt = storeapi.Receipt{
 				EnvelopeID: key.GetID(), Version: step.Version, Status: step.Status, StepHash: ids.Hash(step.Hash), Durability: storeapi.TwoSite,
 			}
+		}
+		if err == nil && options.IncludesRecord {
+			receipt.Record = &storeapi.Record{Steps: s.envelopes[key].steps}
 		}
 		return err
 	})
@@ -147,7 +150,7 @@ func (s *fakeStore) appendStep(key ids.EnvelopeKey, request *envelope.Request) (
 func (s *fakeStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, emit func([]storeapi.RowResult) error) error {
 	for rowIndex := range bulk.RowCount {
 		request := bulk.GetRow(rowIndex)
-		receipt, err := s.ApplyAction(ctx, newFakeKey(tenant, request, rowIndex), request, nil)
+		receipt, err := s.ApplyAction(ctx, newFakeKey(tenant, request, rowIndex), request, nil, storeapi.WriteOptions{})
 		if err != nil {
 			return err
 		}
@@ -158,14 +161,14 @@ func (s *fakeStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storea
 	return nil
 }
 
-func (s *fakeStore) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, minVersion uint32) (record storeapi.Record, err error) {
+func (s *fakeStore) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, options storeapi.ReadOptions) (record storeapi.Record, err error) {
 	err = s.runLocked(ctx, func() error {
 		stored := s.envelopes[key]
 		if stored == nil {
 			return problem.Errorf(problem.NotFound, "the envelope does not exist")
 		}
-		if stored.state.GetVersion() < minVersion {
-			return problem.Unavailablef(problem.ReasonVersionUnavailable, "the version is below %d", minVersion)
+		if stored.state.GetVersion() < options.MinVersion {
+			return problem.Unavailablef(problem.ReasonVersionUnavailable, "the version is below %d", options.MinVersion)
 		}
 		record.Steps = stored.steps
 		for _, step := range stored.steps {

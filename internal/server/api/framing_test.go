@@ -19,8 +19,8 @@ import (
 // ambiguousStore applies each create, and then reports a timeout.
 type ambiguousStore struct{ *fakeStore }
 
-func (s ambiguousStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, _ storeapi.PeerAttempt) (storeapi.Receipt, error) {
-	if _, err := s.ApplyAction(ctx, newFakeKey(tenant, request, 0), request, staged); err != nil {
+func (s ambiguousStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, _ storeapi.WriteOptions) (storeapi.Receipt, error) {
+	if _, err := s.ApplyAction(ctx, newFakeKey(tenant, request, 0), request, staged, storeapi.WriteOptions{}); err != nil {
 		return storeapi.Receipt{}, err
 	}
 	return storeapi.Receipt{}, problem.Unavailablef(problem.ReasonTimeout, "the step is not confirmed")

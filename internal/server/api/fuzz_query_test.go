@@ -13,7 +13,7 @@ import (
 func FuzzParseQueriesAndHeaders(f *testing.F) {
 	for _, seed := range []string{
 		"status=sent&pending_email=A%40b.c&limit=5&created_from=2030-01-01T00:00:00%2B01:00", "bulk_send_id=00112233445566778899aabbccddeeff",
-		"cursor=now&wait_seconds=60", "min_version=4294967296", "key-\xff", `{"mode":"fenced"}`,
+		"cursor=now&wait_seconds=60", "consistency=session&min_version=4294967296", `a=",", return="\x";b`, "key-\xff", `{"mode":"fenced"}`,
 	} {
 		f.Add(seed)
 	}
@@ -32,7 +32,8 @@ func FuzzParseQueriesAndHeaders(f *testing.F) {
 		if key, err := parseIdempotencyKey(&memoryExchange{header: map[string][]byte{"Idempotency-Key": []byte(text)}}); isAccepted(err) {
 			require.True(t, utf8.ValidString(key) && key != "" && utf8.RuneCountInString(key) <= 255)
 		}
-		_, err := parseMinVersion(text)
+		require.LessOrEqual(t, len(findPreference(text, "return")), len(text))
+		_, err := parseReadOptions(text)
 		isAccepted(err)
 		_, err = parseSiteMode([]byte(text))
 		isAccepted(err)

@@ -146,9 +146,9 @@ func TestServerMatchesDocument(t *testing.T) {
 	put := testRequest{"PUT", "/v1/files/" + computeHash("put"), "put", asBinary}
 	post := testRequest{"POST", "/v1/files", "post", asBinary}
 	get, head := testRequest{method: "GET", path: documentPath}, testRequest{method: "HEAD", path: documentPath}
-	create := testRequest{"POST", "/v1/envelopes", fullCreateJSON, asJSON}.withHeaders(headers{"Idempotency-Key": "create"})
+	create := testRequest{"POST", "/v1/envelopes", fullCreateJSON, asJSON}.withHeaders(headers{"Idempotency-Key": "create", "Prefer": "return=representation"})
 	action := testRequest{"POST", envelopePath + "/actions", `{"type":"view","party_id":"p1","metadata":null}`, asJSON}
-	read := testRequest{method: "GET", path: envelopePath + "?min_version=1"}
+	read := testRequest{method: "GET", path: envelopePath + "?consistency=session&min_version=1"}
 	purge := testRequest{method: "DELETE", path: envelopePath}
 	list := testRequest{method: "GET", path: "/v1/envelopes?status=sent&external_id=x&created_from=2030-01-01T00:00:00Z&limit=5&cursor=next"}
 	events := testRequest{method: "GET", path: "/v1/events?cursor=now&limit=5&wait_seconds=0"}

@@ -2,8 +2,6 @@ package api
 
 import (
 	"math"
-	"net/url"
-	"strconv"
 	"unicode/utf8"
 
 	"serafin.example/store/internal/base/ids"
@@ -267,25 +265,4 @@ func parseIdempotencyKey(exchange httpserver.Exchange) (string, error) {
 			"header Idempotency-Key %.80q has %d characters; expected 1 to %d", key, length, maxIdempotencyKeyLength)
 	}
 	return key, nil
-}
-
-// parseMinVersion returns the query parameter min_version, or 0 if it is absent.
-func parseMinVersion(rawQuery string) (uint32, error) {
-	if rawQuery == "" {
-		return 0, nil
-	}
-	// URL.Query would drop a malformed min_version, and the answer could then be older.
-	query, err := url.ParseQuery(rawQuery)
-	if err != nil {
-		return 0, problem.Errorf(problem.InvalidRequest, "query %.80q is malformed", rawQuery)
-	}
-	var minVersion uint64
-	for _, text := range query["min_version"] {
-		version, err := strconv.ParseUint(text, 10, 64)
-		if err != nil {
-			return 0, problem.Errorf(problem.InvalidRequest, "min_version is %.80q; expected an integer from 0", text)
-		}
-		minVersion = max(minVersion, version)
-	}
-	return uint32(min(minVersion, math.MaxUint32)), nil
 }

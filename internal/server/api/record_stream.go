@@ -1,8 +1,6 @@
 package api
 
 import (
-	"net/http"
-
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/domain/storeapi"
@@ -11,15 +9,42 @@ import (
 
 const recordChunkSize = 64 << 10
 
-// streamRecord sends a large record without holding its JSON, which can be six times its stored size.
-func (c *call) streamRecord(id ids.EnvelopeID, record storeapi.Record) error {
-	c.ticket.ReleasePermits() // The store paces the pages.
-	steps, err := record.LoadSteps()
-	if err != nil {
-		return err
+// writeRecord answers with record, or with receipt and its member record if receipt is not nil. After an error it has written nothing.
+func (c *call) writeRecord(status int, id ids.EnvelopeID, record storeapi.Record, receipt *storeapi.Receipt) (err error) {
+	// The response stays in memory for as long as the client takes to read it.
+	if record.EncodedSize > maxUnchargedRecordSize {
+		if err := c.reserveRecordMemory(record.EncodedSize); err != nil {
+			return err
+		}
 	}
+	if record.LoadSteps != nil {
+		c.ticket.ReleasePermits() // The store paces the pages.
+		if record.Steps, err = record.LoadSteps(); err != nil {
+			return err
+		}
+	}
+	if receipt != nil {
+		c.exchange.AddHeader("Preference-Applied", "return=representation")
+	}
+	appendBody := func(buffer []byte, flush func([]byte) []byte) []byte {
+		if receipt == nil {
+			return envelope.StreamRecordJSON(buffer, id, record.HomeSite, record.Steps, flush)
+		}
+		buffer = append(appendReceiptMembers(append(buffer, '{'), *receipt), `,"record":`...)
+		return append(envelope.StreamRecordJSON(buffer, id, record.HomeSite, record.Steps, flush), '}')
+	}
+	if record.LoadSteps != nil {
+		c.streamAppended(status, appendBody)
+	} else {
+		c.writeAppended(status, func(buffer []byte) []byte { return appendBody(buffer, func(body []byte) []byte { return body }) })
+	}
+	return nil
+}
+
+// streamAppended sends a large record without holding its JSON, which can be six times its stored size.
+func (c *call) streamAppended(status int, appendBody func(buffer []byte, flush func([]byte) []byte) []byte) {
 	c.addContentHeaders(contentTypeJSON, cacheControlNever)
-	c.writeHeader(http.StatusOK, httpserver.UnknownLength)
+	c.writeHeader(status, httpserver.UnknownLength)
 	var writeErr error // After a failed write the server closes the connection.
 	sendChunk := func(chunk []byte) []byte {
 		if writeErr == nil {
@@ -27,11 +52,10 @@ func (c *call) streamRecord(id ids.EnvelopeID, record storeapi.Record) error {
 		}
 		return chunk[:0]
 	}
-	sendChunk(append(envelope.StreamRecordJSON(nil, id, record.HomeSite, steps, func(buffer []byte) []byte {
+	sendChunk(append(appendBody(nil, func(buffer []byte) []byte {
 		if len(buffer) < recordChunkSize {
 			return buffer
 		}
 		return sendChunk(buffer)
 	}), '\n'))
-	return nil
 }

@@ -142,7 +142,7 @@ func (s *Service) diagnoseSite(key ids.EnvelopeKey) *SiteDiagnosis {
 func (s *Service) probeRead(key ids.EnvelopeKey) string {
 	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 	defer cancel()
-	record, err := s.options.Store.GetEnvelope(ctx, key, 0)
+	record, err := s.options.Store.GetEnvelope(ctx, key, storeapi.ReadOptions{})
 	if record.LoadSteps != nil {
 		_, err = record.LoadSteps()
 	}

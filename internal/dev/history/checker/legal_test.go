@@ -23,6 +23,11 @@ var legalHistories = []historyCase{
 		b.viewEnvelope("a").End += time.Second
 		b.readVersion("b", 1)
 	}},
+	{"session read lacks a later step", func(b *builder, _ *operation) {
+		b.viewEnvelope("a")
+		read := b.readVersion("b", 1)
+		read.IsSession, read.MinVersion = true, 1
+	}},
 	{"failed write applies after a rejected retry", func(b *builder, _ *operation) {
 		request := b.newRequest(client.StepSign, "p2")
 		b.rejectAction(request, client.CodeUnavailable)

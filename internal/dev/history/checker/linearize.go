@@ -81,6 +81,7 @@ func checkNoGoingBackwards(x *index, report reportFunc) {
 			case placed.floor.version == purgedVersion:
 			case placed.Result != nil && placed.version < placed.MinVersion:
 				report("%s is below min_version %d", placed, placed.MinVersion)
+			case placed.Result != nil && placed.IsSession:
 			case placed.Result != nil && isFirstAttempt && placed.version <= placed.floor.version,
 				(placed.Kind == history.Read || placed.Kind == history.List || placed.Status == http.StatusNotFound) && placed.version < placed.floor.version:
 				report("%s follows %s", placed, placed.floor)

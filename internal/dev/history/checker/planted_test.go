@@ -122,6 +122,16 @@ var plantedBugs = map[string][]historyCase{
 			b.readVersion("a", 1)
 		}},
 		{"below min_version", func(b *builder, _ *operation) { b.readEnvelope("b").MinVersion = 2 }},
+		{"session read below min_version", func(b *builder, _ *operation) {
+			b.viewEnvelope("a")
+			read := b.readVersion("b", 1)
+			read.IsSession, read.MinVersion = true, 2
+		}},
+		{"read older than a session read", func(b *builder, _ *operation) {
+			setError(b.viewEnvelope("a"), client.CodeUnavailable)
+			b.readVersion("a", 2).IsSession = true
+			b.readVersion("b", 1)
+		}},
 		{"read of a step that is then hidden", func(b *builder, _ *operation) {
 			setError(b.viewEnvelope("a"), client.CodeUnavailable)
 			b.readVersion("a", 2)

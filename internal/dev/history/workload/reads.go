@@ -26,7 +26,18 @@ func (t *task) downloadListedFile(read *history.Operation) {
 func (t *task) checkFreshness(known *envelope, answered *history.Operation) {
 	if !answered.IsRetryable() && t.drawChance(40) {
 		t.downloadListedFile(t.readRecord(known, history.GetPeerSite(answered.Site), 0))
+	} else if answered.Result != nil && t.drawChance(20) {
+		t.readSessionRecord(known, answered.Result.Version)
 	}
+}
+
+// readSessionRecord may follow its read with a default read, which must not be older.
+func (t *task) readSessionRecord(known *envelope, seenVersion int) {
+	minVersion := pickUniform(t.random, []int{1, seenVersion, seenVersion})
+	read := t.recorder.ReadSessionEnvelope(t.ctx, t.recorder.PickTarget(known.tenant, t.pickSite()), known.id, minVersion)
+	t.pool.updateEnvelope(known, read)
+	t.checkFreshness(known, read)
+	t.downloadListedFile(read)
 }
 
 func (t *task) readEnvelope() {

@@ -55,7 +55,7 @@ func (t *task) drawFile() history.File {
 func (t *task) newCreate(parties []client.Party) *history.Request {
 	request := t.recorder.NewRequest(client.StepCreate)
 	request.Parties, request.Files, request.IsMultipart = parties, []history.File{t.drawFile()}, true
-	request.ReportsAttempts = reportsAttempts(request)
+	request.ReportsAttempts, request.IncludesRecord = reportsAttempts(request), t.drawChance(25)
 	if t.isExtended {
 		// An inbox is then small enough to be listed whole.
 		parties[0].Email = request.ID + emailDomain
@@ -113,7 +113,7 @@ func (t *task) drawAction(target *envelope, viewPercent int) *history.Request {
 		party = pickUniform(t.random, target.parties)
 	}
 	request := t.recorder.NewRequest(client.StepSign)
-	request.PartyID = party.ID
+	request.PartyID, request.IncludesRecord = party.ID, t.drawChance(25)
 	switch {
 	case version >= maxVersion || t.drawChance(1):
 		request.Type, request.PartyID = client.StepVoid, ""
@@ -202,6 +202,7 @@ func (t *task) purgeEnvelope() {
 		return t.recorder.PurgeEnvelope(t.ctx, receiver, target.id)
 	})
 	t.readRecord(target, history.GetPeerSite(operation.Site), 0)
+	t.readSessionRecord(target, 1)
 }
 
 // uploadFile uploads a new file or renews an old one, and then downloads it at the other site.

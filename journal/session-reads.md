@@ -1,0 +1,24 @@
+# Session reads, and records in receipts
+
+## Problem
+
+A default read of an open envelope takes a round trip between the sites since [leases lost their clocks](bugs/all-clocks-stopped.md). An application that shows
+an envelope after each action thus waited for two round trips.
+
+## Decisions
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Who answers a session read? | The shard's leader, after a follower has confirmed it | Any replica, which would save one or two round trips in the site. Its steps are final too, but it can return an envelope after the 204 of its purge, or one branch of a known fork |
+| Which version? | The longest final prefix, and at least `min_version` | The last step, as in a default read: each read of a busy envelope would wait for the link |
+| The site lacks `min_version` | A default read, which reaches the home during a catch-up, and then a wait of 2 s | A wait alone, which fails for the whole catch-up |
+| Where does a receipt's record come from? | The leader adds it to its result, up to 256 KiB. Otherwise the API node makes a session read | Always that read: two more round trips in the site. The home's reply to a forwarded action: every record would cross the link, although the mirror usually answers first |
+| Files of that record | One check of the local copies, for at most 1 s, and no fetch | |
+| Older programs | Both are optional fields of an operation. A leader that ignores them makes a default read | A test of the cluster version |
+
+## Safety
+
+A session read shows only steps that `crosssite.State.IsFinal` accepts, as the feed does, which needs no lease either. Whether a step is final does not depend on the peer's later entries.
+A default read that follows it is not older: the other site either ordered that step or must obtain a lease from this one. A forwarded read drops the session version, because default reads share its result.
+
+The history checker treats the record in a receipt as a session read. It exempts both only from the comparison with earlier answers' versions. They still raise the floor for later default reads, and may not follow a purge.
