@@ -34,3 +34,29 @@ monotonic clock, whose stop only makes it wait longer. Reading all three took 0.
 A hypervisor can stop all three. If it does so for a whole site, no node there can tell, so no design without a round trip across the link is
 safe. A signal handler for `SIGCONT` was rejected: it would pass the emulation and do nothing for a virtual machine. Reads have since
 [stopped using timed leases](bugs/all-clocks-stopped.md).
+
+## The wait of an action with `expires_at`
+
+Such an action [waits for a comparison](bugs/time-after-suspension.md) that starts after its arrival. Rounds ran one at a time, so the comparison took one or two round trips, and the leader polled it every 50 ms.
+Now rounds start 4 ms apart and finish in that order, their end wakes the leader, and a signature's comparison starts with its [announcement](serial-path.md), before its files arrive.
+
+Mean added latency of 24 overlapping signatures, in virtual time with a round trip of 30 ms (`TestClockComparisonTakesOneRoundTripBesideTheLocalCopies`):
+
+| Delay inside a site | Before, home / away | After |
+| --- | --- | --- |
+| None | 76 / 76 ms | 30 / 29 ms |
+| 6 ms each way | 76 / 75 ms | 18 / 11 ms |
+
+What remains is the round trip to the nearest process outside the site, less the time of the body and the local copies. That is the floor of this protocol: a site that was paused with all its clocks
+has no evidence until a reply from outside arrives, the time is hashed into the step, and only a takeover can void a committed step. A token with under 1 h left likewise waits for one round trip instead of up to two.
+
+| Rejected on paper | Reason |
+| --- | --- |
+| Append at once, and let the peer check the time | Without the witness the peer cannot void the step. If the peer dies, a grant makes the step final. |
+| A forwarded action carries the peer's time | It helps only away from the home. A call that waits in a socket during the pause has an old time too, so the home would accept it after `expires_at`. |
+| No comparison for a distant `expires_at` | That was the bug. |
+
+**Safety.** A step's time is still at most the tolerance before the arrival of its request. A pause between the comparison and the commit could always make the commit later than that time.
+That window now includes the rest of the upload, up to the 1 s for which an announcement lasts. The request's JSON, with the hashes of its files, precedes the comparison.
+
+**Cost.** A node starts up to 250 rounds of six calls per second instead of 33, and at most one per action.

@@ -60,8 +60,8 @@ func TestLateRepliesDisputeTheTimeOfASiteAndTheWitness(t *testing.T) {
 
 func TestComparisonIsRequestedForEveryFutureDeadline(t *testing.T) {
 	clock := New(Options{Transport: transporttest.NewNetwork(t).StartTransport(ids.Witness)})
-	require.Nil(t, clock.RequestComparison(time.Now().Add(-time.Minute)))
-	require.NotNil(t, clock.RequestComparison(time.Now().Add(year)))
+	require.Nil(t, clock.RequestComparison(time.Now().Add(-time.Minute), nil))
+	require.NotNil(t, clock.RequestComparison(time.Now().Add(year), nil))
 }
 
 func TestRoundDoesNotWaitForNodesThatAreDown(t *testing.T) {

@@ -25,6 +25,8 @@ type earlyCheck struct {
 	intactKeys map[ids.FileKey]bool
 	// onFinished is nil unless an operation waits for the call.
 	onFinished func()
+	// clockComparison began with an announced check, and becomes that of its operation. It may be nil.
+	clockComparison <-chan struct{}
 }
 
 func (l *leadership) startEarlyCheck(files []ids.FileInfo) *earlyCheck {
@@ -95,7 +97,8 @@ func (r *Replica) PrepareSignature(key ids.EnvelopeKey, stepType envelope.StepTy
 		return
 	}
 	files := getStepFiles(key, target.steps)
-	l.announcedChecks.checks[announcementID] = l.startEarlyCheck(files)
+	check := l.startEarlyCheck(files)
+	l.announcedChecks.checks[announcementID], check.clockComparison = check, l.requestClockComparison(target)
 	if target.state.IsCompletedBy(&envelope.Request{Type: stepType}) {
 		l.environment.PrefetchPins(files)
 	}

@@ -137,7 +137,7 @@ type Options struct {
 	Background *pacing.BackgroundBudget
 	// ShipmentPacer is shared by the shards of a node. nil gives the shard its own.
 	ShipmentPacer *pacing.SharedPacer
-	// RequestFlush is required with ShipmentPacer. Other shards call it from their threads.
+	// RequestFlush is required with ShipmentPacer or Clocks.RequestComparison. It is called from other threads.
 	RequestFlush func()
 	// LeaseIdleTimeout is how long after the last request the leader still renews its lease from the
 	// peer. The first create after that costs one more round trip. 0 means no limit.
