@@ -59,6 +59,9 @@ func (s *stream) sendSegment(data []byte) {
 
 // startTransit takes over data.
 func (s *stream) startTransit(data []byte) {
+	if s.from.isRemote(s.to) {
+		s.network.linkBytes += len(data)
+	}
 	s.segments = append(s.segments, segment{data, time.Now().Add(s.network.drawDelay(s.from, s.to))})
 	if len(s.segments) == 1 {
 		s.changed.Broadcast()

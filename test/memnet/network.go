@@ -25,6 +25,7 @@ type Network struct {
 	cuts       map[Route]bool
 	delays     map[Route]time.Duration
 	isBulkHeld bool
+	linkBytes  int
 }
 
 // New returns a network with the round-trip time rtt between sites.
@@ -53,6 +54,13 @@ func (n *Network) HealRoutes() {
 		clear(n.delays)
 		n.isBulkHeld = false
 	})
+}
+
+// GetLinkBytes returns the number of bytes that have been sent between sites.
+func (n *Network) GetLinkBytes() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.linkBytes
 }
 
 func (n *Network) changeState(change func()) {

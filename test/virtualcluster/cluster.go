@@ -111,3 +111,6 @@ func (c *Cluster) AccessDisks(target string, access func(fileSystem vfs.FS) erro
 func (c *Cluster) ResetLogTime() { c.log.resetTime() }
 
 func (c *Cluster) reportCrash(description string) { c.t.Error("no_crash: " + description) }
+
+// GetLinkBytes returns the number of bytes that have been sent between the sites and to or from the witness.
+func (c *Cluster) GetLinkBytes() int { return c.network.GetLinkBytes() }

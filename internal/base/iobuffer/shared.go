@@ -78,6 +78,13 @@ func (s *Sequence) TakePrefix(length int) Shared {
 	return NewShared(joined)
 }
 
+// DiscardPrefix removes the first length bytes.
+func (s *Sequence) DiscardPrefix(length int) {
+	for remainingSize := s.Size - length; s.Size > remainingSize; {
+		s.advanceFirstPart(min(len(s.Parts[0].Data), s.Size-remainingSize))
+	}
+}
+
 func (s *Sequence) advanceFirstPart(count int) {
 	first := &s.Parts[0]
 	if first.Data, s.Size = first.Data[count:], s.Size-count; len(first.Data) == 0 {

@@ -30,3 +30,10 @@ func (f File) GetContent() []byte {
 	_, _ = rand.NewChaCha8(seed).Read(content) // Never fails.
 	return content
 }
+
+// AppendBytes returns a file that starts with f and has byteCount further bytes.
+func (f File) AppendBytes(byteCount int) File {
+	f.Size += byteCount
+	f.Hash = sha256.Sum256(f.GetContent())
+	return f
+}

@@ -27,6 +27,14 @@ type crossingWatcher struct {
 	hasEnded, isLate, isHedged bool
 }
 
+// getHedgePolicy separates extensions, beside which every whole file on a slow link would be late.
+func (u *Upload) getHedgePolicy() *hedgePolicy {
+	if u.peerStream.PrefixSize > 0 {
+		return &u.peer.extensionHedges
+	}
+	return &u.peer.crossingHedges
+}
+
 // watchCrossing precedes the commit of peerStream. It returns the function that takes the commit's result.
 func (u *Upload) watchCrossing() (onEnd func(error)) {
 	if u.Size > transfer.InitialWindow {
@@ -35,7 +43,7 @@ func (u *Upload) watchCrossing() (onEnd func(error)) {
 	w := &crossingWatcher{upload: u, startTime: time.Now()}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if latency, isKnown := u.peer.crossingHedges.getLateLatency(u.Size); isKnown {
+	if latency, isKnown := u.getHedgePolicy().getLateLatency(u.Size); isKnown {
 		w.lateLatency, w.timer = latency, time.AfterFunc(latency, w.checkCrossing)
 	}
 	return w.endCrossing
@@ -48,7 +56,7 @@ func (w *crossingWatcher) endCrossing(err error) {
 	}
 	w.mutex.Unlock()
 	if err == nil {
-		w.upload.peer.crossingHedges.recordTransfer(w.startTime, time.Now(), w.upload.Size)
+		w.upload.getHedgePolicy().recordTransfer(w.startTime, time.Now(), w.upload.Size)
 	}
 }
 
@@ -61,7 +69,7 @@ func (w *crossingWatcher) checkCrossing() {
 		w.mutex.Unlock()
 		return
 	}
-	startsHedge := w.isLate && !w.isHedged && holder != 0 && u.peer.crossingHedges.reserveHedge(now, u.Size)
+	startsHedge := w.isLate && !w.isHedged && holder != 0 && u.getHedgePolicy().reserveHedge(now, u.Size)
 	w.isLate, w.isHedged = true, w.isHedged || startsHedge
 	w.timer.Reset(age / crossingCheckDivisor)
 	w.mutex.Unlock()

@@ -22,6 +22,9 @@ func (s *requestServer) openSink(from ids.NodeID, message []byte) (transfer.Dest
 	} else {
 		write.target = &localSink{local: s.local, writeHeader: header}
 	}
+	if s.isPeer(from) && header.stamp == extensionStamp {
+		return s.openExtensionSink(write, header.key.GetTenant(), rest)
+	}
 	return transfer.Destination{Sink: write, DescriptionLength: len(message) - len(rest)}, nil
 }
 

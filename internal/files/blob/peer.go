@@ -34,6 +34,8 @@ type PeerReplicator struct {
 	fetches, pushes flightTable
 	resender        resender
 	crossingHedges  hedgePolicy
+	extensionHedges hedgePolicy
+	baseMisses      baseMissTable
 	// peerPins holds the files that were recently confirmed as durable and pinned at the peer site.
 	peerPins recentTable
 
@@ -48,10 +50,16 @@ func (p *PeerReplicator) openPeerWrite(ctx context.Context, partner ids.NodeID, 
 	case err != nil:
 		return nil, err
 	}
-	stream := p.links.OpenStream(partner, transport.ChannelBulk, writeHeader{key: key}.encodeHeader())
+	return p.openPeerStream(ctx, partner, key, ids.FileInfo{}), nil
+}
+
+// openPeerStream takes the bytes after base, which is the zero value for a whole file.
+func (p *PeerReplicator) openPeerStream(ctx context.Context, partner ids.NodeID, key ids.FileKey, base ids.FileInfo) *transfer.Stream {
+	stream := p.links.OpenStream(partner, transport.ChannelBulk, encodePeerWriteHeader(key, base))
+	stream.PrefixSize = base.Size
 	stream.AdmitSegment = (&admission.SegmentGate{Controller: p.options.Admission, Tenant: key.GetTenant()}).AdmitSegment
 	stream.OnProgress = func() { watchdog.ReportProgress(ctx) }
-	return stream, nil
+	return stream
 }
 
 // readFromPeer sets the result of read. An error leaves it unknown. A partner that is stopping, or cut

@@ -106,7 +106,7 @@ func (s *Stream) BeginEstimatedCommit(ctx context.Context, last iobuffer.Shared,
 		if isLong {
 			estimator.recordLongWrite(time.Now(), time.Since(call.startTime), err)
 		}
-		if err == nil {
+		if err == nil && s.PrefixSize == 0 {
 			estimator.recordWrite(time.Since(call.startTime), queuedBytes)
 		}
 		onEnd(err)

@@ -26,6 +26,7 @@ type inboundMessage struct {
 type inboundStream struct {
 	receiver *Receiver
 	key      streamKey
+	mayBlock bool
 	// getReadTime is the transport.Request.GetReadClock of the opening message.
 	getReadTime func() time.Duration
 
@@ -89,7 +90,7 @@ func (s *inboundStream) addMessage(message inboundMessage) {
 		return
 	}
 	s.isProcessing = true
-	mayBlock := s.size > InitialWindow
+	mayBlock := s.mayBlock || s.size > InitialWindow
 	s.mutex.Unlock()
 	if mayBlock {
 		s.processInTask(message)

@@ -27,6 +27,8 @@ type Destination struct {
 	Sink
 	// DescriptionLength is the length of the prefix of the message that describes the stream.
 	DescriptionLength int
+	// MayBlock lets WriteSegment and Commit block within InitialWindow too.
+	MayBlock bool
 }
 
 // ReceiverOptions configures a Receiver.
@@ -93,7 +95,7 @@ func (r *Receiver) handleSingleSegment(request *transport.Request) error {
 		destination.Commit(ctx, segment, request.Answer)
 		segment.Release()
 	}
-	if len(segment.Data) <= InitialWindow {
+	if len(segment.Data) <= InitialWindow && !destination.MayBlock {
 		commit(r.ctx)
 	} else if err = r.options.StartTask(commit); err != nil {
 		destination.Abort()
@@ -125,7 +127,7 @@ func (r *Receiver) openStream(key streamKey, request *transport.Request) error {
 		return fmt.Errorf("%d inbound streams are open already", maxInboundStreams)
 	}
 	destination, err := r.openSink(key.from, request.Payload[streamHeaderSize:])
-	stream := &inboundStream{receiver: r, key: key, sink: destination.Sink, failure: err, getReadTime: request.GetReadClock()}
+	stream := &inboundStream{receiver: r, key: key, sink: destination.Sink, mayBlock: destination.MayBlock, failure: err, getReadTime: request.GetReadClock()}
 	stream.mutex.Lock()
 	stream.idleTimer = time.AfterFunc(r.options.IdleTimeout, stream.abortIfIdle)
 	r.streamCount.Add(1)

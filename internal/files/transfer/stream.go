@@ -67,6 +67,8 @@ type Stream struct {
 	OnProgress func()
 	// UsesLastLane keeps the stream off the connections that other streams prefer, so that they do not queue behind it.
 	UsesLastLane bool
+	// PrefixSize is the number of bytes that the receiver puts before the stream's own. Their copying is no transfer time.
+	PrefixSize int64
 	// releaseSegment is the latest such result until sendSegment takes it.
 	releaseSegment func()
 
@@ -141,7 +143,11 @@ func (s *Stream) sendOneWay(header []byte, body transport.Body) {
 	s.recordFailure(s.links.options.Transport.SendBody(s.message.Node, s.message.Channel, methodStream, header, body))
 }
 
-func (s *Stream) sendOpening() {
+// SendOpening makes the receiver create its Sink, unless it has. The first segment implies it.
+func (s *Stream) SendOpening() {
+	if s.keepAlive != nil {
+		return
+	}
 	s.selectConnection(InitialWindow)
 	s.id = rand.Uint64()
 	s.sendOneWay(append(s.encodeHeader(kindOpen, 0), s.description...), transport.Body{})
@@ -182,9 +188,7 @@ func (s *Stream) sendSegment(segment iobuffer.Shared) {
 	if len(segment.Data) == 0 || s.GetFailure() != nil {
 		return
 	}
-	if s.keepAlive == nil {
-		s.sendOpening()
-	}
+	s.SendOpening()
 	header, length := s.encodeHeader(kindSegment, s.segmentCount), len(segment.Data)
 	s.segmentCount++
 	s.addLaneBytes(length)
@@ -228,7 +232,7 @@ func (s *Stream) Commit(_ context.Context, last iobuffer.Shared, done func([]byt
 		done(nil, err)
 		return
 	}
-	message, isShort := s.message, s.size <= InitialWindow
+	message, isShort := s.message, s.PrefixSize+s.size <= InitialWindow
 	message.Method, message.Body, message.PrecedingBytes, message.IsWrite = method, last, s.oneWayBytes, isShort
 	if isShort && s.isInsideSite() {
 		message.Timeout = siteCommitTimeout

@@ -24,6 +24,11 @@ func (s *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, tar
 	}
 	defer timing.StartSpan(ctx).EndSpan(timing.StageLocalCopies, 0)
 	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body, IgnoresIsNew: target.Request != nil, OnSent: onSent}
+	if target.Key != (ids.EnvelopeKey{}) {
+		request.ListBases = func(done func([]ids.FileInfo)) {
+			s.options.Shards.Announcer.ListBases(s.getShard(target.Key), target.Key, done)
+		}
+	}
 	upload, err := s.options.Files.Uploader.Upload(ctx, request)
 	return guardedUpload{upload, s.siteView}, err
 }

@@ -37,6 +37,7 @@ func newFileAnnouncer(router *router) *FileAnnouncer {
 	router.host.options.Transport.Handle(methodAnnounceFile, transport.ScopeCluster, a.handleAnnouncement)
 	router.host.options.Transport.Handle(methodCorrectLeader, transport.ScopeCluster, a.handleCorrection)
 	router.host.options.Transport.Handle(methodAnnounceSignature, transport.ScopeCluster, a.handleSignature)
+	router.host.options.Transport.Handle(methodListBases, transport.ScopeSite, a.handleListBases)
 	return a
 }
 

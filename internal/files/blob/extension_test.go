@@ -1,0 +1,121 @@
+package blob
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/ids"
+)
+
+// newVersions returns files of the given sizes, each a prefix of the longer ones.
+func (c *testCluster) newVersions(sizes ...int) (files []testFile) {
+	seed := c.lastSeed.Add(1)
+	for _, size := range sizes {
+		files = append(files, newTestFile(seed, size))
+	}
+	return files
+}
+
+// uploadWithBases requires that file reaches site b. It returns the number of bytes that the first crossing omitted.
+func (c *testCluster) uploadWithBases(file testFile, bases ...testFile) (upload *Upload, omittedSize int64) {
+	upload, err := c.getNode(ids.SiteA, 1).Uploader.Upload(c.ctx, UploadRequest{
+		Tenant: file.Key.GetTenant(), ExpectedHash: new(file.Key.GetHash()), Body: bytes.NewReader(file.data),
+		ListBases: func(done func([]ids.FileInfo)) { done(getInfos(bases...)) },
+	})
+	require.NoError(c.tb, err)
+	require.NoError(c.tb, upload.WaitForPeer(c.ctx))
+	c.requireDurable(ids.SiteB, file)
+	c.requireDownloads(c.getNode(ids.SiteB, 1), file)
+	if upload.peerStream == nil {
+		return upload, 0
+	}
+	return upload, upload.peerStream.PrefixSize
+}
+
+func TestUploadOmitsItsLongestBase(t *testing.T) {
+	runAtBothSizes(t, func(t *testing.T, c *testCluster) {
+		for _, sizes := range [][]int{
+			{minBaseSize, minBaseSize + 1}, {100_000, 100_000}, {128 << 10, 256 << 10}, {400_000, 450_000, 500_000},
+			{1_000_000, 1_100_000}, {1 << 20, 2 << 20}, {2_100_001, 2_150_000, 2_200_000}, {50_000, 1_500_000},
+		} {
+			versions := c.newVersions(sizes...)
+			bases, file := versions[:len(sizes)-1], versions[len(sizes)-1]
+			c.uploadToBothSites(c.getNode(ids.SiteB, 2), bases...)
+			unrelated := []testFile{c.newFile(int(file.Size) - 1), c.newFile(int(file.Size) + 1)}
+			_, omittedSize := c.uploadWithBases(file, slices.Concat(bases, unrelated)...)
+			require.Equal(t, bases[len(bases)-1].Size, omittedSize, "sizes %v", sizes)
+		}
+	})
+}
+
+func TestUploadWithoutAMatchCrossesWhole(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	bases := []testFile{c.newFile(200_000), c.newFile(2_000_000)}
+	c.uploadToBothSites(c.getNode(ids.SiteA, 1), bases...)
+	for _, size := range []int{0, 100, 300_000, 1 << 20, 1_500_000, 2_500_000} {
+		for _, base := range bases {
+			_, omittedSize := c.uploadWithBases(c.newFile(size), base)
+			require.Zero(t, omittedSize)
+		}
+	}
+}
+
+func TestUploadCrossesWholeIfThePeerSiteCannotReadItsBase(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	c.waitForAuthority()
+	for _, size := range []int{100_000, 1_200_000} {
+		missing, damaged, foreign := c.newVersions(size, size+50_000), c.newVersions(size, size+50_000), c.newVersions(size, size+50_000)
+		c.uploadToOneSite(c.getNode(ids.SiteB, 1), damaged[0], foreign[0])
+		for _, node := range c.siteNodes[ids.SiteB] {
+			c.corruptCopy(node, damaged[0], size-100)
+		}
+		foreign[1].Key = ids.NewFileKey(ids.NewTenant("other"), foreign[1].Key.GetHash())
+		for name, versions := range map[string][]testFile{"missing": missing, "damaged": damaged, "of another tenant": foreign} {
+			upload, omittedSize := c.uploadWithBases(versions[1], versions[0])
+			require.EqualValues(t, size, omittedSize)
+			require.Error(t, upload.waitForFirstWrite(c.ctx), "base is %s", name)
+		}
+	}
+}
+
+func TestUploadCrossesWholeBeforeClusterVersion5(t *testing.T) {
+	t.Parallel()
+	c := newTestClusterAtVersion(t, 3, clusterversion.ExtendedRules-1)
+	versions := c.newVersions(100_000, 150_000)
+	c.uploadToBothSites(c.getNode(ids.SiteA, 1), versions[0])
+	_, omittedSize := c.uploadWithBases(versions[1], versions[0])
+	require.Zero(t, omittedSize)
+}
+
+func TestSearchesBecomeRareUntilOneMatches(t *testing.T) {
+	var counter baseMissCounter
+	countSearches := func(fileCount int) (searchCount int) {
+		for range fileCount {
+			if counter.admitSearch() {
+				counter.recordSearch(false)
+				searchCount++
+			}
+		}
+		return searchCount
+	}
+	require.Equal(t, maxBaseMisses, countSearches(maxBaseMisses))
+	require.Equal(t, 10, countSearches(10*baseProbeInterval))
+	counter.recordSearch(true)
+	require.Equal(t, maxBaseMisses, countSearches(maxBaseMisses))
+}
+
+func FuzzDecodeBase(f *testing.F) {
+	file := newTestFile(1, 100)
+	f.Add(encodePeerWriteHeader(file.Key, file.FileInfo)[writeHeaderSize:])
+	f.Fuzz(func(t *testing.T, description []byte) {
+		if base, err := decodeBase(testTenant, description); err == nil {
+			require.Equal(t, description[:baseDescriptionSize], encodePeerWriteHeader(file.Key, base)[writeHeaderSize:])
+		}
+	})
+}

@@ -1,0 +1,38 @@
+package virtual
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/test/scenario"
+)
+
+const appendedSize = 20 << 10
+
+func newFileSignature(s *scenario.Scenario, envelopeID, partyID string, file history.File) scenario.AttemptFunc {
+	request := s.Recorder.NewRequest(client.StepSign)
+	request.PartyID, request.Files, request.IsMultipart = partyID, []history.File{file}, true
+	return s.NewWrite(envelopeID, request)
+}
+
+func TestSignatureSendsOnlyItsAppendedBytesOverTheLink(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		for _, size := range []int{800_000, scenario.LargeFileSize} {
+			document := history.NewFile(size)
+			envelopeID := s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID
+			for _, signer := range []struct{ site, partyID string }{{"a", "p1"}, {"b", "p2"}} {
+				document = document.AppendBytes(appendedSize)
+				startBytes := s.Virtual.GetLinkBytes()
+				operation := s.SendOnce(signer.site, newFileSignature(s, envelopeID, signer.partyID, document))
+				require.Equal(t, client.TwoSite, operation.Durability, "%s", operation)
+				s.WaitForSuccess("a", s.NewDownload(document))
+				s.WaitForSuccess("b", s.NewDownload(document))
+				require.Less(t, s.Virtual.GetLinkBytes()-startBytes, size/4, "size %d at site %s", size, signer.site)
+			}
+		}
+		s.CheckHistory()
+	}, scenario.WithoutCleanup)
+}
