@@ -55,5 +55,5 @@ func TestDownloadsTakeAtMostOneRoundTripInsideTheSite(t *testing.T) {
 			counts := countSiteRoundTrips(t, files, downloadFile)
 			require.Equal(t, expectedCount, counts[len(counts)*9/10], "%v", counts)
 		}
-	}, scenario.WithoutCleanup, func(options *testcluster.Options) { options.NodesPerSite = 6 })
+	}, scenario.WithoutCleanup, withSixNodes)
 }

@@ -11,4 +11,6 @@ type FileContent struct {
 	// ExpectedHash is the SHA-256 of the whole file, or nil if the store must compute it.
 	ExpectedHash *ids.Hash
 	Body         io.Reader
+	// MaxSize, if positive, is an upper bound of the length of Body.
+	MaxSize int64
 }

@@ -73,7 +73,9 @@ func (w *crossingWatcher) checkCrossing() {
 	w.isLate, w.isHedged = true, w.isHedged || startsHedge
 	w.timer.Reset(age / crossingCheckDivisor)
 	w.mutex.Unlock()
-	u.peer.selector.avoidPartner(u.peerStream.GetNode(), age+age/crossingCheckDivisor-w.lateLatency)
+	if u.forwardingWrite == nil {
+		u.peer.selector.avoidPartner(u.peerStream.GetNode(), age+age/crossingCheckDivisor-w.lateLatency)
+	}
 	if startsHedge {
 		u.hedgeCrossing(holder)
 	}

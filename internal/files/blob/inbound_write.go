@@ -20,7 +20,7 @@ func (s *requestServer) openSink(from ids.NodeID, message []byte) (transfer.Dest
 	if s.isPeer(from) {
 		write.target = s.quorum.openVerifiedSiteWrite(transport.ChannelBulk, header.key)
 	} else {
-		write.target = &localSink{local: s.local, writeHeader: header}
+		write.target = s.forwarder.wrapSink(&localSink{local: s.local, writeHeader: header})
 	}
 	if s.isPeer(from) && header.stamp == extensionStamp {
 		return s.openExtensionSink(write, header.key.GetTenant(), rest)

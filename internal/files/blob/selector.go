@@ -19,6 +19,7 @@ import (
 // NodeSelector chooses the nodes that a transfer uses, at this site and at the peer site.
 type NodeSelector struct {
 	*environment
+	peerReplicas *peerReplicaCache
 }
 
 // orderNodes puts healthy replicas before healthy substitutes, and this node first among the

@@ -43,6 +43,8 @@ type siteWrite struct {
 	size    int64
 	// onRemoteCopy, unless nil, is called for each other node that has stored the file, also after the write has succeeded.
 	onRemoteCopy func(ids.NodeID)
+	// onFirstTargetReply, unless nil, is called when the commit of streams[0] has ended.
+	onFirstTargetReply func()
 
 	// The fields below are set by Commit.
 	ctx       context.Context
@@ -219,6 +221,9 @@ func (w *siteWrite) receiveResult(index int, isNew bool, err error) {
 	node, isMoved := w.order.nodes[index], errors.Is(err, errPlacementChanged)
 	if err == nil && node != w.quorum.self && w.onRemoteCopy != nil {
 		w.onRemoteCopy(node)
+	}
+	if index == 0 && w.onFirstTargetReply != nil {
+		w.onFirstTargetReply()
 	}
 	w.mutex.Lock()
 	if w.isFinished {

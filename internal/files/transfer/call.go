@@ -45,6 +45,12 @@ func (l *Links) BeginCall(message Message, parts ...[]byte) *Call {
 	return call
 }
 
+// NewPendingCall sends nothing. The caller passes the outcome of its own request to node to finish, once.
+func (l *Links) NewPendingCall(node ids.NodeID) (call *Call, finish func([]byte, error)) {
+	call = l.newCall(node)
+	return call, call.finish
+}
+
 // GetFinished returns a channel that is closed when the call has ended.
 func (c *Call) GetFinished() <-chan struct{} { return c.finished }
 

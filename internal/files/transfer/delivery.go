@@ -85,14 +85,23 @@ func (e *deliveryEstimator) recordRoundTrip(roundTrip time.Duration) {
 	e.roundTrip = roundTrip
 }
 
+// EstimateLag returns the lag that BeginEstimatedCommit would now report for size bytes.
+func (s *Stream) EstimateLag(size int) time.Duration {
+	return s.link.delivery.estimateLag(s.link.getPendingWriteBytes() + size)
+}
+
+func (k *link) getPendingWriteBytes() int {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.pendingWriteBytes
+}
+
 // BeginEstimatedCommit is BeginCommit. lag is the expected transfer time of the stream and of the writes
 // queued ahead of it, beyond storeAllowance. onEnd takes the error of the call, and must not block.
 func (s *Stream) BeginEstimatedCommit(ctx context.Context, last iobuffer.Shared, onEnd func(error)) (call *Call, lag time.Duration) {
 	call, estimator := s.links.newCall(s.message.Node), &s.link.delivery
 	call.stream = s
-	s.link.mutex.Lock()
-	queuedBytes := s.link.pendingWriteBytes + int(s.size) + len(last.Data)
-	s.link.mutex.Unlock()
+	queuedBytes := s.link.getPendingWriteBytes() + int(s.size) + len(last.Data)
 	if queuedBytes >= minDeliverySample && estimator.reserveProbe(call.startTime) {
 		probe := Message{Node: s.message.Node, Channel: transport.ChannelControl, Method: methodProbe, Timeout: probeTimeout}
 		s.links.StartCall(probe, func(_ []byte, err error) {

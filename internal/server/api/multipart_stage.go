@@ -89,7 +89,7 @@ func (s *partStager) readParts(parts *partReader) error {
 		if err != nil || reference == nil {
 			return problem.Errorf(problem.InvalidRequest, "part name %.80q is not the sha256 of a file in the request", name)
 		}
-		content := storeapi.FileContent{ExpectedHash: &hash, Body: &fileReader{source: parts}}
+		content := storeapi.FileContent{ExpectedHash: &hash, Body: &fileReader{source: parts}, MaxSize: s.call.request.ContentLength}
 		switch reference.partCount++; {
 		case reference.partCount == 1:
 			err = s.stagePart(content)

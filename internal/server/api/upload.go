@@ -15,7 +15,7 @@ func (c *call) putFile() error {
 	if err != nil {
 		return err
 	}
-	return c.storeFile(storeapi.FileContent{ExpectedHash: &hash})
+	return c.storeFile(storeapi.FileContent{ExpectedHash: &hash, MaxSize: c.request.ContentLength})
 }
 
 // postFile refuses a form, an encoded body and a range, which would be stored as the file. In putFile the hash rules that out.
@@ -34,7 +34,7 @@ func (c *call) postFile() error {
 	if len(c.exchange.GetHeader("Content-Range")) > 0 || c.exchange.CountHeaders("Content-Range") > 1 {
 		return problem.Errorf(problem.InvalidRequest, "header Content-Range is not supported; the body must be the whole file")
 	}
-	return c.storeFile(storeapi.FileContent{})
+	return c.storeFile(storeapi.FileContent{MaxSize: c.request.ContentLength})
 }
 
 // hasMultipartFraming takes a lowercase contentType. Without a boundary, multipart/related is the media type of an MHTML file.

@@ -23,7 +23,7 @@ func (s *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, tar
 		return guardedUpload{}, err
 	}
 	defer timing.StartSpan(ctx).EndSpan(timing.StageLocalCopies, 0)
-	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body, IgnoresIsNew: target.Request != nil, OnSent: onSent}
+	request := blob.UploadRequest{Tenant: tenant, ExpectedHash: content.ExpectedHash, Body: content.Body, MaxSize: content.MaxSize, IgnoresIsNew: target.Request != nil, OnSent: onSent}
 	if target.Key != (ids.EnvelopeKey{}) {
 		request.ListBases = func(done func([]ids.FileInfo)) {
 			s.options.Shards.Announcer.ListBases(s.getShard(target.Key), target.Key, done)
