@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -91,6 +92,7 @@ type connection struct {
 	raw            syscall.RawConn
 	reader, writer transfer
 	ahead          readAhead
+	bbrRestartTime time.Time
 }
 
 // Wrap returns a connection that behaves like tcp, deadlines included. tcp must be a *net.TCPConn to gain anything.
@@ -128,6 +130,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 func (c *connection) Write(buffer []byte) (total int, err error) {
 	c.writer.mutex.Lock()
 	defer c.writer.mutex.Unlock()
+	c.restartIdleBBR(len(buffer))
 	for total < len(buffer) && err == nil {
 		var count int
 		count, err = c.writer.runOnce("write", c.raw.Write, buffer[total:])
