@@ -85,16 +85,12 @@ func TestSeedingResumesAfterTheRebuiltSiteRestarts(t *testing.T) {
 
 func TestSeedingResumesAfterTheSendingLeaderFails(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
-		document := history.NewFile(64)
-		s.WaitForSuccess("a", s.NewCreate(document))
-		// An upload toward the slow site can get 429: SX1 in journal/bugs.md.
-		newCreate := func(int) scenario.AttemptFunc { return newCreateByHash(s, document) }
 		countRestarts := startSlowRebuild(t, s)
 		time.Sleep(2 * time.Second) // some of the pages
-		s.SendConcurrently("a", 20, newCreate)
+		s.CreateBacklog("a", 20, 64)
 		leader := findDetachedLeader(t, s)
 		s.InjectFaults("kill " + leader)
-		s.SendConcurrently("a", 20, newCreate)
+		s.CreateBacklog("a", 20, 64)
 		s.InjectFaults("resume b", "start "+leader)
 		s.WaitForState("b", client.StateInSync)
 		require.Zero(t, countRestarts())

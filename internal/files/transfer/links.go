@@ -42,6 +42,8 @@ const (
 	maxPendingWriteBytes = 16 << 20
 	// maxWriteLatency keeps the queue in front of a slow link well below a request's timeout.
 	maxWriteLatency = time.Second
+	// Fewer pending bytes than minQueueBytes do not explain such a latency, so a wait for them would not lower it.
+	minQueueBytes = 64 << 10
 )
 
 // ErrUnresponsive is the error of a call that was abandoned because its node answers nothing.
@@ -290,6 +292,6 @@ func (l *Links) IsCongested(node ids.NodeID) bool {
 // hasSlowQueue does not count a write that was overtaken, or after which the node has been silent for a
 // whole latency. Such a write may be lost, as at a fenced node, and only a further one renews writeLatency.
 func (k *link) hasSlowQueue(now time.Time) bool {
-	return k.writeLatency > maxWriteLatency && k.isLastWritePending &&
+	return k.writeLatency > maxWriteLatency && k.isLastWritePending && k.pendingWriteBytes >= minQueueBytes &&
 		min(now.Sub(k.writeProgressTime), now.Sub(k.lastStartTime)) < k.writeLatency
 }

@@ -110,29 +110,39 @@ func TestWritesToACongestedNodeWaitForEarlierOnes(t *testing.T) {
 	writing.Wait()
 }
 
+func TestFewBytesToASlowNodeAreNoCongestion(t *testing.T) {
+	links := &Links{}
+	state := links.getLink(serverID)
+	state.recordOutcome(nil, state.recordWriteStart(64).Add(-time.Hour), 64)
+	state.recordWriteStart(minQueueBytes - 1)
+	require.False(t, links.IsCongested(serverID))
+	state.recordWriteStart(1)
+	require.True(t, links.IsCongested(serverID))
+}
+
 func TestLostWriteDoesNotKeepALinkCongested(t *testing.T) {
 	const slowLatency = 2 * maxWriteLatency
 	for _, isLostFirst := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			links := &Links{}
 			state := links.getLink(serverID)
-			firstTime := state.recordWriteStart(1)
+			firstTime := state.recordWriteStart(minQueueBytes)
 			time.Sleep(time.Millisecond)
-			answeredTime := state.recordWriteStart(1)
+			answeredTime := state.recordWriteStart(minQueueBytes)
 			if !isLostFirst {
 				answeredTime = firstTime
 			}
 			time.Sleep(slowLatency)
-			state.recordOutcome(nil, answeredTime, 1)
+			state.recordOutcome(nil, answeredTime, minQueueBytes)
 			require.Equal(t, !isLostFirst, links.IsCongested(serverID))
 			time.Sleep(slowLatency + time.Millisecond)
 			require.False(t, links.IsCongested(serverID))
 
 			// Only one write at a time tests the link, until one is fast.
-			startTime := state.recordWriteStart(1)
+			startTime := state.recordWriteStart(minQueueBytes)
 			require.True(t, links.IsCongested(serverID))
-			state.recordOutcome(nil, startTime, 1)
-			state.recordWriteStart(1)
+			state.recordOutcome(nil, startTime, minQueueBytes)
+			state.recordWriteStart(minQueueBytes)
 			require.False(t, links.IsCongested(serverID))
 		})
 	}
