@@ -19,5 +19,8 @@ Before the fix, on four shared cores at over three times their capacity, both si
 `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` runs a cluster on one core under 2,000 clients, and is expected to fail. It got `no_quorum` in 3 of 5 runs. A leader that answers too late gives that reason too,
 so the test does not prove an election. No fix was tried: a node cannot tell a leader that is not scheduled from a dead one, and the timeouts already [grow with the stalls](../starvation.md).
 
+A call that times out at a leader which counts as up now gives `timeout`. The test still got `no_quorum` in 2 of 4 runs, on a core that other work shared. Its log had
+nodes that counted as down for 0.2 to 0.9 s, so the elections are real. Its 2,000 clients form a closed loop within the minimum windows, so [shedding](../minimum-window.md) does not begin.
+
 **Not reproduced: `under_replicated` for 50 s after a total power loss.** All processes were killed at 200 actions/s, at a load average of about 500. The count was 0 within 1 s of the
 first status, 8 s after the start. For 18 s more it rose with the shards that had no leader, while nodes logged stalled disks. A kill drops no unsynced write, and the case was not rerun on machines.

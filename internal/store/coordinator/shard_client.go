@@ -46,7 +46,7 @@ func (c *shardClient) submitOperations(ctx context.Context, id ids.Shard, operat
 	results := make([]*shard.Result, len(operations))
 	deadline := time.Now().Add(shardhost.OperationTimeout)
 	for pending := operations; ; {
-		attempt, err := c.callLeader(ctx, id, pending, time.Until(deadline))
+		attempt, isLate, err := c.callLeader(ctx, id, pending, time.Until(deadline))
 		if err != nil {
 			return nil, markIfNotApplied(err, operations, pending)
 		}
@@ -66,6 +66,9 @@ func (c *shardClient) submitOperations(ctx context.Context, id ids.Shard, operat
 		if pending = repeated; len(pending) == 0 {
 			return results, nil
 		}
+		if isLate {
+			return nil, problem.Unavailablef(problem.ReasonTimeout, "the leader of shard %d at site %s runs, but did not answer in time", id, c.site)
+		}
 		if time.Until(deadline) < 2*retryDelay || c.options.Liveness.IsIsolated() {
 			return nil, markIfNotApplied(problem.Unavailablef(problem.ReasonNoQuorum, "shard %d has no working leader at site %s", id, c.site), operations, pending)
 		}
@@ -84,8 +87,8 @@ func markIfNotApplied(err error, operations, pending []*shard.Operation) error {
 }
 
 // callLeader makes one attempt. A failed call gives results that ask for a retry. An attempt that ends
-// with a *problem.Error has had no effect.
-func (c *shardClient) callLeader(ctx context.Context, id ids.Shard, operations []*shard.Operation, timeout time.Duration) ([]*shard.Result, error) {
+// with a *problem.Error has had no effect. isLate means that timeout has passed at a leader that counts as up.
+func (c *shardClient) callLeader(ctx context.Context, id ids.Shard, operations []*shard.Operation, timeout time.Duration) (results []*shard.Result, isLate bool, err error) {
 	type outcome struct {
 		reply *shard.Reply
 		err   error
@@ -98,22 +101,22 @@ func (c *shardClient) callLeader(ctx context.Context, id ids.Shard, operations [
 	select {
 	case result = <-outcomes:
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, false, ctx.Err()
 	}
 	if result.err != nil {
 		retries := make([]*shard.Result, len(operations))
 		for index := range retries {
 			retries[index] = &shard.Result{NeedsRetry: true, IsAmbiguous: !errors.Is(result.err, transport.ErrNotSent)}
 		}
-		return retries, nil
+		return retries, errors.Is(result.err, transport.ErrTimeout) && !errors.Is(result.err, transport.ErrNotSent), nil
 	}
 	if len(result.reply.Results) != len(operations) {
-		return nil, problem.Unavailablef(problem.ReasonStarting, "shard %d at site %s is being rebuilt or has halted", id, c.site)
+		return nil, false, problem.Unavailablef(problem.ReasonStarting, "shard %d at site %s is being rebuilt or has halted", id, c.site)
 	}
 	if operations[0].Request.GetIsBulk() && !result.reply.HasOnlyBulkSteps {
 		c.onSharedBatch()
 	}
-	return result.reply.Results, nil
+	return result.reply.Results, false, nil
 }
 
 func (c *shardClient) submitOperation(ctx context.Context, id ids.Shard, operation *shard.Operation) (*shard.Result, error) {
