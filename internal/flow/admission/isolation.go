@@ -40,7 +40,8 @@ func (r *isolationRule) adjustSample(usage intervalUsage, sample delaySample, ro
 	if usage.peakUsed >= sample.minLimit {
 		throughputTarget = min(throughputTarget, float64(sample.target))
 	}
-	return delaySample{delay: sample.delay, target: max(time.Duration(throughputTarget), roundTrip+isolationAllowance), minLimit: minIsolationLimit}
+	sample.target, sample.minLimit = max(time.Duration(throughputTarget), roundTrip+isolationAllowance), min(sample.minLimit, minIsolationLimit)
+	return sample
 }
 
 func (r *isolationRule) updateState(usage intervalUsage) {
