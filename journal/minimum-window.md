@@ -51,7 +51,7 @@ Nothing changes until a node refuses a request by the old rules, so bursts, stal
 
 | Part | Choice | Reason |
 | --- | --- | --- |
-| Signal | The 90th percentile of writes, against 1.25 times the old target | Half of the writes have no file, so the median misses the disk's queue. |
+| Signal | The 90th percentile of writes, or the median with a shared window, against 1.25 times the old target | Half of the writes have no file, so the median misses the disk's queue. |
 | Creates | Refused at once above 60% of the limit | The steps of admitted envelopes then rarely wait. |
 | Other requests | Wait for at most 80 ms | The slowest 1% had waited 230 to 907 ms for admission. |
 | Speed | -8% to +4% per 100 ms | A create causes most of its load later, so a fast rule oscillates. |
@@ -82,7 +82,22 @@ Cells are actions/s; p99 in ms, from one run each.
 
 In that simulation the chosen rule refuses 6 later steps per 100 admitted actions at the disk, 1 on 4 cores, and 18 at 80 nodes, whose windows hold a few requests each.
 
-RESULTS
+## Results
+
+**The targets are not met together.** `scripts/measure-overload` on the idle machine; cells are actions/s, then p99 in ms, for each run. The runs before alternated with an earlier version
+of the shedding, and not with these. No answer was `single_site`.
+
+| Load | Before | With shedding |
+| --- | --- | --- |
+| 1,200/s of 400 KB, seconds 15 to 22 | 624, 598, 373; 976, 1,309, 1,229 | 308, 317, 837; 241, 273, 1,198 |
+| 12,000/s of 4 KiB on 4 cores, seconds 5 to 10 | 4,247, 4,387, 3,561; 2,691, 2,324, 3,477 | 2,460, 2,632, 2,118; 482, 391, 425 |
+| 5,000/s at 2 x 40 on 24 cores, seconds 5 to 11 | One run of seconds 1 to 9: 1,720, falling to 2; 7,319; 8,182 answers of 503 | 771, 1,078, 896; 656, 484, 472; no 503 |
+
+The disk's rates above 390 include the end of its burst allowance, and so the onset. Past it, the shedding keeps 80% of the throughput.
+On 4 cores the first measured second had only 616 to 969 actions, and the last one 2,128 to 2,800 at a p99 of 229 to 276 ms.
+
+At 2 x 40 the first version, with the median and a higher minimum, finished 1,150 to 2,330 actions per second at a p99 of 330 to 850 ms, in two runs. So a shared
+window now uses the median. That combination ran only in the simulation.
 
 ## Wrong guesses
 

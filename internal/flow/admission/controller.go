@@ -206,7 +206,8 @@ func (c *Controller) updateProcessingLocked(now time.Time, usage intervalUsage) 
 	// The second value follows the onset of a machine's delay at once.
 	currentRoundTrip := max(roundTrip, c.roundTrips.base.getValue()+c.siteRoundTrip.getValue())
 	sample := delaySample{target: 2*currentRoundTrip + processingAllowance, minLimit: minWindow, increment: minWindow / processingIncrementDivisor}
-	if c.shedding.isActive {
+	// A shared window yields so few samples that sheddingPercentile would be their maximum.
+	if c.shedding.isActive && !c.minimumWindow.isShared {
 		sample.delay = c.writeLatencies.takePercentile(sheddingPercentile, true)
 	} else {
 		sample.delay = c.writeLatencies.takePercentile(50, c.minimumWindow.isShared)
