@@ -16,12 +16,12 @@ const maxBatchBytes = 8 << 20
 // committer is the job that orders all changes. For each batch it decides which records to
 // write, makes them durable with one sync, applies them to the index and completes the requests.
 type committer struct {
-	store         *Store
-	log           logWriter
-	checkpointer  *checkpointer
-	verifiers     sync.WaitGroup
-	job           *eventloop.Job
-	writeAheadLog *wal.Log
+	store           *Store
+	log             logWriter
+	checkpointer    *checkpointer
+	backgroundTasks sync.WaitGroup
+	job             *eventloop.Job
+	writeAheadLog   *wal.Log
 	// logResults has the answer of writeAheadLog while isLogging, and result that of the last run.
 	logResults, result    chan error
 	isLogging, isFinished bool
@@ -52,7 +52,7 @@ func (c *committer) runOnce() {
 	} else if !c.isFinished {
 		c.isFinished = true
 		c.job.LeaveLoop()
-		c.verifiers.Wait()
+		c.backgroundTasks.Wait()
 		c.log.sealPack()
 		c.result <- c.checkpointer.flushChanges()
 	}
@@ -108,7 +108,7 @@ func (c *committer) planUpload(r *request) {
 	accepted, isInBatch := c.uploads[r.key]
 	if r.kind == kindFile && (isInBatch || r.previous.isPresent()) {
 		if !isInBatch && r.verifiedLocation != r.previous.location {
-			c.verifiers.Go(func() { c.verifyHeldCopy(r) })
+			c.backgroundTasks.Go(func() { c.verifyHeldCopy(r) })
 			return
 		}
 		r.kind = kindRenewal
@@ -203,6 +203,7 @@ func (c *committer) applyAccepted(logEnd location, byteCount int64, err error) e
 			c.store.index.packs.markUntrackedCopy(r.previous.pack)
 		case r.kind != kindDelete && err == nil:
 			r.superseded = c.store.index.applyRecord(&r.header, r.location, r.previous)
+			c.recyclePages(&r.logRecord)
 		}
 	}
 	if err != nil {
@@ -210,4 +211,12 @@ func (c *committer) applyAccepted(logEnd location, byteCount int64, err error) e
 	}
 	c.checkpointer.advanceLog(logEnd, byteCount)
 	return c.store.disk.getFatalError()
+}
+
+// recyclePages passes the copy that record has made durable to the pageRecycler, and starts the evictions that are due.
+func (c *committer) recyclePages(record *logRecord) {
+	written := indexedFile{record.key, entry{}.applyRecord(&record.header, record.location)}
+	if victims := c.store.disk.pages.addFile(written); len(victims) > 0 {
+		c.backgroundTasks.Go(func() { c.store.files.recyclePages(victims) })
+	}
 }
