@@ -59,8 +59,9 @@ type indexDB struct {
 	disk    *disk
 	options *pebble.Options
 	// mutex protects the use of db against close.
-	mutex sync.RWMutex
-	db    *pebble.DB
+	mutex   sync.RWMutex
+	db      *pebble.DB
+	lookups iteratorPool
 }
 
 // openIndexDB opens or creates the index. onCorruption is called when Pebble reads a damaged table.
@@ -110,6 +111,7 @@ func checkSequenceNumbers(db *pebble.DB) error {
 func (x *indexDB) close() error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	x.lookups.invalidateIterators()
 	db := x.db
 	x.db = nil
 	return db.Close()
@@ -134,14 +136,25 @@ func (x *indexDB) useIterator(options *pebble.IterOptions, use func(*pebble.Iter
 
 // getEntry returns the zero entry for an absent file.
 func (x *indexDB) getEntry(key ids.FileKey) (e entry, err error) {
-	// Most lookups are for new files. DB.Get would skip the Bloom filters of the largest level.
-	err = x.useIterator(&pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) (err error) {
-		if iterator.SeekPrefixGE(appendEntryKey(nil, key)) {
-			e, err = parseEntry(iterator.Value())
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.db == nil {
+		return entry{}, ErrClosed
+	}
+	iterator, generation := x.lookups.takeIterator()
+	if iterator == nil {
+		// Most lookups are for new files. DB.Get would skip the Bloom filters of the largest level.
+		if iterator, err = x.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+			return entry{}, fmt.Errorf("read index: %w", err)
 		}
-		return err
-	})
-	return e, err
+	}
+	if iterator.SeekPrefixGE(appendEntryKey(nil, key)) {
+		e, err = parseEntry(iterator.Value())
+	}
+	if err := errors.Join(err, x.lookups.returnIterator(iterator, generation)); err != nil {
+		return entry{}, fmt.Errorf("read index: %w", err)
+	}
+	return e, nil
 }
 
 // visitEntries calls visit for the keys from start to end inclusive, until it returns false.
@@ -192,6 +205,7 @@ func (x *indexDB) writeCheckpoint(c *checkpoint) error {
 	err := x.writeTable(path, c)
 	if err == nil {
 		err = x.db.Ingest(context.Background(), []string{path})
+		x.lookups.invalidateIterators()
 	}
 	if err == nil {
 		return nil
