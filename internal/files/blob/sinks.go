@@ -2,34 +2,12 @@ package blob
 
 import (
 	"context"
-	"io"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
-	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
 )
-
-// writeLeadingSegments passes all segments of source but the last to write. The caller releases the last.
-func (e *environment) writeLeadingSegments(ctx context.Context, source io.Reader, write func(iobuffer.Shared) error) (last iobuffer.Shared, err error) {
-	for offset := int64(0); err == nil; {
-		size := e.links.GetSegmentSize(offset)
-		segment := iobuffer.NewShared(iobuffer.Allocate(size))
-		if segment.Data, err = iobuffer.AppendToCapacity(segment.Data[:0:size], source); err == nil {
-			err = ctx.Err()
-		}
-		if err == nil && len(segment.Data) < size {
-			return segment, nil
-		}
-		if offset += int64(size); err == nil {
-			watchdog.ReportFile(ctx, offset)
-			err = write(segment)
-		}
-		segment.Release()
-	}
-	return iobuffer.Shared{}, err
-}
 
 // commitSink is the blocking form of Commit, for a sink that replies with a writeStatus.
 func commitSink(ctx context.Context, sink transfer.Sink, last iobuffer.Shared) (isNew bool, err error) {

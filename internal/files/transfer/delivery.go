@@ -110,6 +110,11 @@ func (s *Stream) BeginEstimatedCommit(ctx context.Context, last iobuffer.Shared,
 			}
 		})
 	}
+	if len(last.Data) > initialSegmentSize {
+		// Abort and MarkSuperseded can discard a queued segment, but not the body of a call.
+		s.sendSegment(last)
+		last = iobuffer.Shared{}
+	}
 	isLong := s.size+int64(len(last.Data)) > InitialWindow
 	s.Commit(ctx, last, func(reply []byte, err error) {
 		if isLong {
