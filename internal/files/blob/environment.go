@@ -7,6 +7,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
 )
@@ -25,24 +26,25 @@ type environment struct {
 	// pendingUploads has the files of this node's uploads that may lack their third holder.
 	pendingUploads waiterTable
 
-	ctx    context.Context
-	cancel context.CancelFunc
-	tasks  *semaphore.Weighted
+	ctx     context.Context
+	cancel  context.CancelFunc
+	tasks   *semaphore.Weighted
+	workers *syncutil.WorkerPool
 }
 
-// startTask runs task on a new goroutine, unless there are too many or the Service is closed.
+// startTask runs task on another goroutine, unless there are too many or the Service is closed.
 func (e *environment) startTask(task func(context.Context)) error {
 	if !e.tasks.TryAcquire(1) {
 		return problem.Errorf(problem.Overloaded, "node %s is stopping or runs %d file tasks", e.self, maxTaskCount)
 	}
-	go func() {
+	e.workers.StartTask(func() {
 		defer e.tasks.Release(1)
 		task(e.ctx)
-	}()
+	})
 	return nil
 }
 
-// serveInTask answers request from a new goroutine, so that serve may block.
+// serveInTask answers request from another goroutine, so that serve may block.
 func (e *environment) serveInTask(request *transport.Request, serve func(context.Context) ([][]byte, error)) {
 	err := e.startTask(func(ctx context.Context) {
 		if parts, err := serve(ctx); err != nil {
