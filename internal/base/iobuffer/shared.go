@@ -60,6 +60,15 @@ func (s *Sequence) AppendPart(part Shared) {
 	}
 }
 
+// GetSlices returns the bytes of Parts, which are valid until their release.
+func (s *Sequence) GetSlices() [][]byte {
+	slices := make([][]byte, len(s.Parts))
+	for index, part := range s.Parts {
+		slices[index] = part.Data
+	}
+	return slices
+}
+
 // TakePrefix removes the first length bytes, which the caller must release. It copies them only if they span several parts.
 func (s *Sequence) TakePrefix(length int) Shared {
 	if length == 0 {

@@ -41,8 +41,9 @@ func (l *localSink) Commit(ctx context.Context, last iobuffer.Shared, done func(
 	defer l.Abort()
 	err := l.WriteSegment(ctx, last)
 	if err == nil && l.writer == nil {
-		file := l.pending.TakePrefix(l.pending.Size)
-		l.local.putLocal(l.key, file.Data, l.stamp, func(isNew bool, err error) {
+		file := l.pending
+		l.pending = iobuffer.Sequence{}
+		l.local.putLocalParts(l.key, file.GetSlices(), l.stamp, func(isNew bool, err error) {
 			file.Release()
 			done(encodeWriteResult(isNew, err))
 		})

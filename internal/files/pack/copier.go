@@ -65,7 +65,7 @@ func (c *packCopier) visitRecord(h *header, offset int64, readPayload func() (io
 		}
 		c.payloads.AppendPart(payload)
 		payload.Release()
-		record.payload, c.batch = payload.Data, append(c.batch, record)
+		record.payload, c.batch = [][]byte{payload.Data}, append(c.batch, record)
 	}
 	if h.kind == kindDelete && h.getDeletedCopy() != current.location {
 		// A crash may have come between the tombstone and the removal.

@@ -20,8 +20,29 @@ const (
 // logRecord is a record to append. appendBatch sets location.
 type logRecord struct {
 	header
-	payload  []byte
+	// payload is in consecutive parts. A file that has become a renewal keeps it, but does not write it.
+	payload  [][]byte
 	location location
+}
+
+func (r *logRecord) getHeldLength() (length int) {
+	for _, part := range r.payload {
+		length += len(part)
+	}
+	return length
+}
+
+// appendEncoding requires location.
+func (r *logRecord) appendEncoding(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = append(buffer, make([]byte, headerLength)...)
+	if r.getPayloadLength() > 0 {
+		for _, part := range r.payload {
+			buffer = append(buffer, part...)
+		}
+	}
+	appendHeader(buffer[:start], r.location.pack.marker, int64(r.location.offset), &r.header, buffer[start+headerLength:])
+	return buffer
 }
 
 // logWriter appends batches of records to the active log pack. A pack is never written again after
@@ -156,8 +177,7 @@ func (w *logWriter) writeRecords(records []*logRecord) (endOffset int64, err err
 		offset := bufferOffset + int64(len(w.buffer))
 		record.location = location{pack: w.id, offset: uint32(offset)}
 		record.syncedLength = uint32(w.syncedLength)
-		payload := record.payload[:record.getPayloadLength()]
-		w.buffer = append(appendHeader(w.buffer, w.id.marker, offset, &record.header, payload), payload...)
+		w.buffer = record.appendEncoding(w.buffer)
 	}
 	return bufferOffset + int64(len(w.buffer)), w.file.writeBytes(w.buffer, bufferOffset)
 }

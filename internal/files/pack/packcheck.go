@@ -140,7 +140,7 @@ func (s *scrubber) storeIfAbsent(h *header, _ int64, payload []byte) error {
 			return nil
 		}
 	}
-	r := &request{logRecord: logRecord{header: *h, payload: bytes.Clone(payload)}}
+	r := &request{logRecord: logRecord{header: *h, payload: [][]byte{bytes.Clone(payload)}}}
 	r.isExamined = false
 	return s.commitAndWait(r)
 }

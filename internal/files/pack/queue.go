@@ -28,7 +28,7 @@ type request struct {
 	result     bool
 }
 
-func (r *request) getCost() int64 { return int64(len(r.payload)) + requestOverheadBytes }
+func (r *request) getCost() int64 { return int64(r.getHeldLength()) + requestOverheadBytes }
 
 // writeQueue is the bounded queue of the committer. A request counts against the bound from
 // addRequest to completeRequests.
@@ -99,7 +99,7 @@ func (q *writeQueue) takeBatch(batch []*request, maxBytes int) (_ []*request, is
 	defer q.mutex.Unlock()
 	count := 0
 	for byteCount := 0; count < len(q.waiting) && byteCount < maxBytes; count++ {
-		byteCount += headerLength + len(q.waiting[count].payload)
+		byteCount += headerLength + q.waiting[count].getHeldLength()
 	}
 	batch = append(batch, q.waiting[:count]...)
 	remainingCount := copy(q.waiting, q.waiting[count:])

@@ -216,13 +216,18 @@ func (s *Store) Close() error { return s.closeOnce() }
 // Put does not block. done runs once the change is durable, or before Put returns if the request is
 // refused, and must not block. data is never modified, and not retained after done.
 func (s *Store) Put(key ids.FileKey, data []byte, uploadTime time.Time, origin Origin, done func(isNew bool, err error)) {
-	if len(data) > ChunkSize {
-		done(false, fmt.Errorf("data has %d bytes, but Put accepts at most %d", len(data), ChunkSize))
+	s.PutParts(key, [][]byte{data}, uploadTime, origin, done)
+}
+
+// PutParts is Put for the concatenation of parts.
+func (s *Store) PutParts(key ids.FileKey, parts [][]byte, uploadTime time.Time, origin Origin, done func(isNew bool, err error)) {
+	r := &request{logRecord: logRecord{payload: parts}, done: done}
+	size := r.getHeldLength()
+	if size > ChunkSize {
+		done(false, fmt.Errorf("data has %d bytes, but Put accepts at most %d", size, ChunkSize))
 		return
 	}
-	r := &request{done: done}
-	r.header = header{kind: kindFile, key: key, size: int64(len(data)), uploadUnixMicro: uploadTime.UnixMicro(), origin: origin}
-	r.payload = data
+	r.header = header{kind: kindFile, key: key, size: int64(size), uploadUnixMicro: uploadTime.UnixMicro(), origin: origin}
 	if err := s.queue.addRequest(r); err != nil {
 		done(false, err)
 	}
