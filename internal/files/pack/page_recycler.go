@@ -17,11 +17,12 @@ const (
 	evictionCreditFactor = 64
 	maxEvictionCredit    = 256 << 20
 	// The newest files stay cached. Their total length grows by missGrowthFactor times the size of each evicted
-	// file that a request reads, and shrinks by one byte per retentionDecayDivisor written bytes.
+	// file that a request reads, up to 9/8 of the length written after that file. It shrinks by
+	// one byte per retentionDecayDivisor written bytes.
 	minRetainedBytes      = 256 << 20
 	maxRetainedBytes      = 4 << 30
 	missGrowthFactor      = 32
-	retentionDecayDivisor = 16
+	retentionDecayDivisor = 64
 	evictionBatchBytes    = 4 << 20
 	evictedLocationCount  = 16 << 10
 )
@@ -33,15 +34,16 @@ type pageRecycler struct {
 	// cached holds the written files in order, and cachedBytes their total size.
 	cached      []indexedFile
 	cachedBytes int64
-	// extraRetainedBytes is the length that stays cached beyond minRetainedBytes.
-	extraRetainedBytes int64
-	creditBytes        int64
-	// evicted holds the latest evicted copies that no request has read since.
-	evicted *simplelru.LRU[location, struct{}]
+	// retainedBytes is the length that stays cached.
+	retainedBytes int64
+	creditBytes   int64
+	// evicted holds the latest evicted copies that no request has read since, each with writtenBytes before its write.
+	evicted      *simplelru.LRU[location, int64]
+	writtenBytes int64
 }
 
 func newPageRecycler() (*pageRecycler, error) {
-	evicted, err := simplelru.NewLRU[location, struct{}](evictedLocationCount, nil)
+	evicted, err := simplelru.NewLRU[location, int64](evictedLocationCount, nil)
 	return &pageRecycler{evicted: evicted}, err
 }
 
@@ -62,8 +64,10 @@ func (p *pageRecycler) recordRead(e entry) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.evicted.Remove(e.location) {
-		p.extraRetainedBytes = min(p.extraRetainedBytes+missGrowthFactor*e.size, maxRetainedBytes-minRetainedBytes)
+	if position, isEvicted := p.evicted.Peek(e.location); isEvicted {
+		p.evicted.Remove(e.location)
+		sufficientBytes := min((p.writtenBytes-position)*9/8, maxRetainedBytes)
+		p.retainedBytes = max(p.retainedBytes, min(p.retainedBytes+missGrowthFactor*e.size, sufficientBytes))
 	}
 }
 
@@ -75,17 +79,17 @@ func (p *pageRecycler) addFile(file indexedFile) (victims []indexedFile) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.cached, p.cachedBytes = append(p.cached, file), p.cachedBytes+file.size
-	p.extraRetainedBytes = max(p.extraRetainedBytes-file.size/retentionDecayDivisor, 0)
-	retainedBytes := minRetainedBytes + p.extraRetainedBytes
-	if p.cachedBytes < retainedBytes+evictionBatchBytes {
+	p.writtenBytes += file.size
+	p.retainedBytes = max(p.retainedBytes-file.size/retentionDecayDivisor, minRetainedBytes)
+	if p.cachedBytes < p.retainedBytes+evictionBatchBytes {
 		return nil
 	}
-	for p.cachedBytes-p.cached[0].size >= retainedBytes {
+	for p.cachedBytes-p.cached[0].size >= p.retainedBytes {
 		oldest := p.cached[0]
 		p.cached, p.cachedBytes = p.cached[1:], p.cachedBytes-oldest.size
 		if p.creditBytes > 0 {
 			p.creditBytes -= oldest.size
-			p.evicted.Add(oldest.location, struct{}{})
+			p.evicted.Add(oldest.location, p.writtenBytes-p.cachedBytes-oldest.size)
 			victims = append(victims, oldest)
 		}
 	}
