@@ -1,0 +1,1 @@
+# The CPU that a file costs
