@@ -1,6 +1,10 @@
 package syncutil
 
-import "sync/atomic"
+import (
+	"serafin.example/store/internal/base/scratch"
+
+	"sync/atomic"
+)
 
 const maxIdleWorkerCount = 16
 
@@ -34,7 +38,7 @@ func (p *WorkerPool) runTasks(task func()) {
 // waitForTask returns nil if the goroutine must end.
 func (p *WorkerPool) waitForTask() func() {
 	defer p.idleCount.Add(-1)
-	if p.idleCount.Add(1) > maxIdleWorkerCount {
+	if p.idleCount.Add(1) > maxIdleWorkerCount || scratch.NoWorkers {
 		return nil
 	}
 	select {
