@@ -1,10 +1,6 @@
 package syncutil
 
-import (
-	"serafin.example/store/internal/base/scratch"
-
-	"sync/atomic"
-)
+import "sync/atomic"
 
 const maxIdleWorkerCount = 16
 
@@ -38,7 +34,7 @@ func (p *WorkerPool) runTasks(task func()) {
 // waitForTask returns nil if the goroutine must end.
 func (p *WorkerPool) waitForTask() func() {
 	defer p.idleCount.Add(-1)
-	if p.idleCount.Add(1) > maxIdleWorkerCount || scratch.NoWorkers {
+	if p.idleCount.Add(1) > maxIdleWorkerCount {
 		return nil
 	}
 	select {

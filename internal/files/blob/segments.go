@@ -3,8 +3,6 @@ package blob
 // This file cuts a client's body into the segments of a stream.
 
 import (
-	"serafin.example/store/internal/base/scratch"
-
 	"cmp"
 	"context"
 	"io"
@@ -37,7 +35,7 @@ func (e *environment) writeLeadingSegments(ctx context.Context, source io.Reader
 		var err error
 		segment.Data, err = iobuffer.AppendToCapacity(segment.Data[:0:size], source)
 		isLast := len(segment.Data) < size
-		if err == nil && !isLast && offset == 0 && !scratch.NoExtension && time.Since(startTime) < extensionTimeout*time.Duration(size)/extendedSegmentSize {
+		if err == nil && !isLast && offset == 0 && time.Since(startTime) < extensionTimeout*time.Duration(size)/extendedSegmentSize {
 			segment, isLast, err = extendSegment(segment, source, writeSegment)
 		}
 		if err = cmp.Or(err, ctx.Err()); err == nil && isLast {

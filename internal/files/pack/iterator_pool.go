@@ -1,8 +1,6 @@
 package pack
 
 import (
-	"serafin.example/store/internal/base/scratch"
-
 	"sync"
 	"time"
 
@@ -41,7 +39,7 @@ func (p *iteratorPool) takeIterator() (iterator *pebble.Iterator, generation uin
 // returnIterator keeps or closes iterator, and returns the error of its last operation.
 func (p *iteratorPool) returnIterator(iterator *pebble.Iterator, generation uint64) error {
 	p.mutex.Lock()
-	if scratch.NoIterators || iterator.Error() != nil || generation != p.generation || len(p.idle) == maxIdleIteratorCount {
+	if iterator.Error() != nil || generation != p.generation || len(p.idle) == maxIdleIteratorCount {
 		p.mutex.Unlock()
 		return iterator.Close()
 	}

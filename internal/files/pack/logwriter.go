@@ -149,7 +149,7 @@ func (w *logWriter) writeBatch(records []*logRecord) (byteCount int64, err error
 		w.syncedLength = 0
 		w.buffer = appendPreamble(w.buffer, w.id)
 	}
-	endOffset, err := w.writeDirect(records)
+	endOffset, err := w.writeRecords(records)
 	if err != nil {
 		return 0, err
 	}

@@ -1,8 +1,6 @@
 package pack
 
 import (
-	"serafin.example/store/internal/base/scratch"
-
 	"sync"
 	"time"
 
@@ -89,7 +87,7 @@ func (p *pageRecycler) addFile(file indexedFile) (victims []indexedFile) {
 	for p.cachedBytes-p.cached[0].size >= p.retainedBytes {
 		oldest := p.cached[0]
 		p.cached, p.cachedBytes = p.cached[1:], p.cachedBytes-oldest.size
-		if p.creditBytes > 0 && !scratch.NoRecycle {
+		if p.creditBytes > 0 {
 			p.creditBytes -= oldest.size
 			p.evicted.Add(oldest.location, p.writtenBytes-p.cachedBytes-oldest.size)
 			victims = append(victims, oldest)

@@ -97,10 +97,7 @@ func (s *Store) readChunkRecord(key ids.FileKey, e entry, chunkIndex int, use fu
 		offset = getChunkOffset(chunkIndex)
 	}
 	chunkLength := int(min(ChunkSize, e.size-int64(chunkIndex)*ChunkSize))
-	buffer, err := iobuffer.Shared{Data: findRingRecord(e.location)}, error(nil)
-	if buffer.Data == nil {
-		buffer, err = s.files.readBytes(e.pack, key, offset, headerLength+chunkLength)
-	}
+	buffer, err := s.files.readBytes(e.pack, key, offset, headerLength+chunkLength)
 	if err != nil {
 		return err
 	}
