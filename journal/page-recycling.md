@@ -22,5 +22,18 @@ eviction the disk. No format changes.
 **Cost.** On a machine with slow writes, the first read of a file beyond the retained length goes to the disk although memory is free. A write that is slow
 because its thread was preempted counts too. The two tables take at most about 10 MB.
 
+## Measurements
+
+2 x 10 VMs of 4 cores, `random` at 750 actions/s, one run each. The first row is 69a5631. The others are 821ae38 with the [other changes of the file path](bytes-per-file.md).
+
+| | `pwrite` in the profile | Server cores per node | p50 / p99 ms |
+| --- | --- | --- | --- |
+| Before | 25% | 1.13 | 105 / 198 |
+| Recycled pages | 4% | 0.90 | 99 / 185 |
+| Direct writes with a cache in the process, an unsafe prototype | | 0.92 | 102 / 237 |
+
+The first row was also the first run on these VMs. Later runs of other variants without recycling used 0.91 to 1.00 cores, presumably because they
+reused the pages of deleted packs. **So these runs do not separate the gain of recycling from that of a VM that has been used before.**
+
 **Wrong guess.** The first version had no bound by the missed file's age. In the unit test's simulation, with each file read 1 GiB later, the retained length went
 to its maximum, and 11,404 of 100,000 writes took new pages. With the bound, 5,168 do.
