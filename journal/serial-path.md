@@ -44,3 +44,38 @@ A leader that has lost its quorum and does not know yet now forwards actions, wh
 **Early checks.** The API node draws a random 64-bit id per HTTP request, after that has arrived, and sends it in the announcement and in the operation. So a check is used only by the request that it followed,
 once, and only if the operation reaches the leader within 1 s. It counts by file: those of later steps get a second check. A failed early check counts for nothing. A lost or misdirected announcement costs the 2 hops.
 At the forwarding site the check is now about one round trip of the link older when the receipt leaves, as it always was at the home.
+
+## On separate machines
+
+2 x 10 machines, `random` at 750/s, one run each, means of a signature in ms. The later build has many other changes, so this is not the gain of these alone.
+
+| Build | `local_copies` | `commit` | `gate` | `confirmation` |
+| --- | --- | --- | --- | --- |
+| 66852cb | 36 | 18 | 16 | 79 |
+| 69a5631c, requests to random nodes | 19 | 12 | 6 | 50 |
+| 69a5631c, files sent to a replica | 34 | 12 | 3 | 50 |
+
+The median of `gate` is now 0.2 ms: the file reaches the other site before its step. So `local_copies` is the largest wait that remains in series.
+
+## What remains
+
+Two unsafe prototypes, which were not kept, gave bounds. They ran the mix in virtual time on 2 x 7 nodes, with hops of 4 ms, 250 Mbit/s per node and 200 actions/s of 70 KB.
+Cells are p50 / p99 in ms of about 300 creates and signatures at one site, so the p99 is noisy.
+
+| Prototype | Hops, home / away | Latency |
+| --- | --- | --- |
+| None, three runs | 8 / 8 | 74.6 / 162, 74.7 / 150, 74.5 / 172 |
+| The step leaves with the file's last byte, and the leader's lookup waits at the replicas. The latency is with forwarded steps only. | 8 / 7 | 74.4 / 146 |
+| No gate; the API node waits for the other site's copy after the receipt | not counted | 74.7 / 203 |
+
+At 100 Mbit/s, where files took 280 ms, the p99 of views was 393 ms with the gate and 79 without. So the gate blocks other steps only on a saturated network.
+
+| Design, not built | Bound | What it needs |
+| --- | --- | --- |
+| Forward the request beside the local copies | 1 hop away from the home, plus the time by which the local copies are slower than the other site's | A failed local write no longer means "not applied", and a site that cannot store the file blocks its own gate. |
+| Replicas acknowledge to the leader | 1 hop at the home. At the gate, 3 or 4 messages for 7, and no hop. | A receiver in each write's header, and a timeout for misdirected acknowledgments. |
+| The home commits beside the local copies | 2 hops, and up to all of `local_copies`, until the crossing is the limit | Log entries whose file may be at neither site. A new leader, a `Detach` and the peer's gate must be able to void them. |
+| The mirror commits beside its wait for the file | 2 hops, only when the file is late | *Staged* records, which are confirmed before they are ingested. A `Takeover` must first ingest them or prove their files absent. Leases, cleanup and the comparison after a cold start must count them. |
+| Ship the entry beside the home's commit | 2 hops for every action | Staged records with the sender's Raft term, which a later term replaces. A `Takeover` adopts entries that the home may never have committed. |
+
+The last three change the protocol's rules and need the model first. All five together would leave 4 hops, against the relay's 2.
