@@ -36,3 +36,32 @@ func TestSignatureSendsOnlyItsAppendedBytesOverTheLink(t *testing.T) {
 		s.CheckHistory()
 	}, scenario.WithoutCleanup)
 }
+
+func TestCatchUpAndRebuildSendOnlyAppendedBytes(t *testing.T) {
+	for name, repairs := range map[string][]string{"catch-up": {"start b"}, "rebuild": {"wipe b", "start b"}} {
+		t.Run(name, func(t *testing.T) {
+			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+				s.InjectFaults("kill b")
+				s.CreateEnvelope("a")
+				newByteCount := 0
+				for index, size := range []int{100_000, 200_000, 400_000, 800_000, 1<<20 - appendedSize/2, 1 << 20, 2_500_000} {
+					document := history.NewFile(size)
+					envelopeID := s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID
+					for _, partyID := range []string{"p1", "p2"}[:2-index%2] {
+						document = document.AppendBytes(appendedSize)
+						s.WaitForSuccess("a", newFileSignature(s, envelopeID, partyID, document))
+					}
+					newByteCount += document.Size
+				}
+				startBytes := s.Virtual.GetLinkBytes()
+				s.InjectFaults(repairs...)
+				s.WaitForRecovery()
+				// Whole files are 2.7 times newByteCount. The rest of the limit is for handshakes, heartbeats and comparisons.
+				require.Less(t, s.Virtual.GetLinkBytes()-startBytes, newByteCount*3/2)
+				s.InjectFaults("kill a")
+				s.AuditSite("b")
+				s.CheckHistory()
+			}, withOneShard, scenario.WithoutCleanup)
+		})
+	}
+}

@@ -10,11 +10,11 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const (
-	// minBaseSize is the size below which the messages that read a base cost more than its bytes on the link.
-	minBaseSize = 16 << 10
+	minBaseSize = storeapi.MinBaseSize
 	// maxLiveBaseSize bounds the time for which the peer site copies a base, during which a request sees no progress.
 	maxLiveBaseSize = 32 << 20
 	// After maxBaseMisses consecutive files without a base, only one file in baseProbeInterval of that tenant is examined.

@@ -2,6 +2,10 @@ package blob
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"testing"
 
@@ -9,6 +13,7 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // newVersions returns files of the given sizes, each a prefix of the longer ones.
@@ -118,4 +123,33 @@ func FuzzDecodeBase(f *testing.F) {
 			require.Equal(t, description[:baseDescriptionSize], encodePeerWriteHeader(file.Key, base)[writeHeaderSize:])
 		}
 	})
+}
+
+// newChecksumCollision returns a different file with the same CRC-32C, by adding the generator polynomial.
+func newChecksumCollision(file testFile) testFile {
+	data := bytes.Clone(file.data)
+	subtle.XORBytes(data, data, binary.LittleEndian.AppendUint64(nil, crc32.Castagnoli<<1|1))
+	return testFile{ids.FileInfo{Key: ids.NewFileKey(testTenant, sha256.Sum256(data)), Size: file.Size}, data}
+}
+
+func TestDrainStoresTheRightBytesWhateverTheBase(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	c.waitForAuthority()
+	source, destination := c.getNode(ids.SiteA, 1), c.getNode(ids.SiteB, 1)
+	for _, size := range []int{100_000, 1_200_000} {
+		chain, colliding, lost := c.newVersions(size, size+1, size+50_000), c.newVersions(size, size+1), c.newVersions(size, size+1)
+		collision, unrelated := newChecksumCollision(colliding[0]), c.newFile(size+1)
+		require.Equal(t, crc32.Checksum(colliding[0].data, castagnoliTable), crc32.Checksum(collision.data, castagnoliTable))
+		owed := []testFile{chain[2], colliding[1], lost[1], unrelated}
+		c.uploadToOneSite(source, append(slices.Clone(owed), chain[0], chain[1], collision)...)
+		failures := destination.Backlog.DrainWithBases(c.ctx, getInfos(owed...), storeapi.Bases{
+			chain[2].Key: chain[1].FileInfo, chain[1].Key: chain[0].FileInfo, unrelated.Key: chain[0].FileInfo,
+			colliding[1].Key: collision.FileInfo, lost[1].Key: lost[0].FileInfo,
+		})
+		require.Len(t, failures, 1)
+		require.Equal(t, lost[0].Key, failures[0].Key)
+		c.requireDurable(ids.SiteB, slices.Concat(owed, chain)...)
+		c.requireDownloads(destination, owed...)
+	}
 }

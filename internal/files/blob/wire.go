@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
@@ -206,6 +207,8 @@ type chunkRead struct {
 	data   []byte
 	// buffer is the reference to the pooled buffer of data, if it has one.
 	buffer iobuffer.Shared
+	// prefix is the zero value unless the reader has bytes that the chunk may start with.
+	prefix knownPrefix
 }
 
 // setShared takes over the reference to chunk.
@@ -228,27 +231,46 @@ func newChunkRead(key ids.FileKey, index int) *chunkRead {
 	return &chunkRead{key: key, index: index, answer: answerUnknown}
 }
 
+// With knownPrefixFlag beside the channel, each address ends with the length and the checksum of a knownPrefix. If that
+// length is not 0, a byte precedes the chunk in the reply, which is 1 if the chunk omits the prefix. It needs cluster version 5.
+const knownPrefixFlag, knownPrefixSize = 0x80, 8
+
 // encodeReads starts with the channel on which a partner reads from the rest of its site.
 func encodeReads(channel transport.Channel, reads []*chunkRead) []byte {
 	payload := append(make([]byte, 0, 1+len(reads)*(ids.FileKeyLength+chunkIndexSize)), byte(channel))
+	hasPrefixes := slices.ContainsFunc(reads, func(read *chunkRead) bool { return read.prefix.length > 0 })
+	if hasPrefixes {
+		payload[0] |= knownPrefixFlag
+	}
 	for _, read := range reads {
 		payload = binary.BigEndian.AppendUint32(append(payload, read.key[:]...), uint32(read.index))
+		if hasPrefixes {
+			payload = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(payload, read.prefix.length), read.prefix.checksum)
+		}
 	}
 	return payload
 }
 
 func decodeReads(payload []byte) (transport.Channel, []*chunkRead, error) {
-	const entrySize = ids.FileKeyLength + chunkIndexSize
+	const addressSize = ids.FileKeyLength + chunkIndexSize
+	entrySize := addressSize
+	if len(payload) > 0 && payload[0]&knownPrefixFlag != 0 {
+		entrySize += knownPrefixSize
+	}
 	if len(payload)%entrySize != 1 || len(payload)/entrySize > maxBatchFiles {
 		return 0, nil, fmt.Errorf("read request has invalid length %d", len(payload))
 	}
-	channel := transport.Channel(payload[0])
+	channel := transport.Channel(payload[0] &^ knownPrefixFlag)
 	if channel < transport.ChannelBulk || channel > transport.ChannelBulkBacklog {
 		return 0, nil, fmt.Errorf("read request names channel %d, which is no bulk channel", channel)
 	}
 	reads := make([]*chunkRead, 0, len(payload)/entrySize)
 	for rest := payload[1:]; len(rest) > 0; rest = rest[entrySize:] {
-		reads = append(reads, newChunkRead(ids.FileKey(rest), int(binary.BigEndian.Uint32(rest[ids.FileKeyLength:]))))
+		read := newChunkRead(ids.FileKey(rest), int(binary.BigEndian.Uint32(rest[ids.FileKeyLength:])))
+		if prefix := rest[addressSize:entrySize]; len(prefix) > 0 {
+			read.prefix = knownPrefix{length: binary.BigEndian.Uint32(prefix), checksum: binary.BigEndian.Uint32(prefix[4:])}
+		}
+		reads = append(reads, read)
 	}
 	return channel, reads, nil
 }
@@ -257,7 +279,7 @@ func encodeChunks(reads []*chunkRead) [][]byte {
 	parts := make([][]byte, 0, 2*len(reads))
 	for _, read := range reads {
 		if parts = append(parts, encodeAnswers(read.answer)); read.answer.isHeld() {
-			parts = append(parts, read.data)
+			parts = read.prefix.appendChunk(parts, read.data)
 		}
 	}
 	return parts
@@ -273,10 +295,17 @@ func decodeChunks(payload []byte, reads []*chunkRead) error {
 		payload = payload[answerSize:]
 		if value.isHeld() {
 			length := min(int64(value)-int64(read.index)*pack.ChunkSize, pack.ChunkSize)
+			if read.prefix.length > 0 && len(payload) > 0 {
+				if read.prefix.isOmitted, payload = payload[0] == 1, payload[1:]; read.prefix.isOmitted {
+					length -= int64(read.prefix.length)
+				}
+			}
 			if length < 0 || length > int64(len(payload)) {
 				return fmt.Errorf("read reply has %d bytes for chunk %d of a file of size %d", len(payload), read.index, value)
 			}
-			read.data, payload = payload[:length:length], payload[length:]
+			if read.data, payload = payload[:length:length], payload[length:]; read.prefix.isOmitted {
+				read.setShared(read.prefix.joinChunk(read.data))
+			}
 		}
 		read.answer = value
 	}

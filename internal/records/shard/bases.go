@@ -4,12 +4,21 @@ package shard
 // on which no result depends. See journal/appended-bytes.md.
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
-const maxListedBases = 16
+const (
+	// maxListedBases is the number of preceding files among which a base is looked for.
+	maxListedBases = 16
+	// maxScannedVersion bounds the time for which one owed envelope occupies the leader.
+	maxScannedVersion = 128
+)
 
 // ListBases returns the newest files of an envelope that the peer site probably holds. Only a leader knows any.
 func (r *Replica) ListBases(key ids.EnvelopeKey) []ids.FileInfo {
@@ -30,4 +39,46 @@ func (r *Replica) ListBases(key ids.EnvelopeKey) []ids.FileInfo {
 	return slices.DeleteFunc(files, func(file ids.FileInfo) bool {
 		return slices.Contains(owed, file) && !l.evaluator.filesAtPeer.hasFile(now, file.Key)
 	})
+}
+
+// findOwedBases covers all files of the envelopes of items. Like readLastStep it bypasses the cache.
+func (m *machine) findOwedBases(items []owedItem) storeapi.Bases {
+	bases, isScanned := storeapi.Bases{}, map[ids.EnvelopeKey]bool{}
+	for _, item := range items {
+		if len(item.record.EnvelopeKey) == 0 || countOwedBytes(item) <= storeapi.MinBaseSize || isScanned[ids.EnvelopeKey(item.record.EnvelopeKey)] {
+			continue
+		}
+		key := ids.EnvelopeKey(item.record.EnvelopeKey)
+		isScanned[key] = true
+		var earlier []*envelope.File
+		m.storage.Scan(makeStepKey(key, 1), makeStepKey(key, maxScannedVersion+1), func(_, value []byte) bool {
+			files := mustDecode[StoredStep](bytes.Clone(value)).GetStep().GetRequest().GetFiles()
+			for _, file := range files {
+				if base := selectBase(file, earlier[max(len(earlier)-maxListedBases, 0):]); base != nil {
+					baseKey := ids.NewFileKey(key.GetTenant(), ids.Hash(base.Sha256))
+					bases[ids.NewFileKey(key.GetTenant(), ids.Hash(file.Sha256))] = ids.FileInfo{Key: baseKey, Size: base.Size}
+				}
+			}
+			earlier = append(earlier, files...)
+			return true
+		})
+	}
+	return bases
+}
+
+// selectBase returns the longest of candidates that is shorter than file, and prefers those with its name. It may return nil.
+func selectBase(file *envelope.File, candidates []*envelope.File) *envelope.File {
+	var longest, longestWithName *envelope.File
+	for _, candidate := range candidates {
+		if candidate.Size < storeapi.MinBaseSize || candidate.Size >= file.Size {
+			continue
+		}
+		if candidate.Size > longest.GetSize() {
+			longest = candidate
+		}
+		if candidate.Name == file.Name && candidate.Size > longestWithName.GetSize() {
+			longestWithName = candidate
+		}
+	}
+	return cmp.Or(longestWithName, longest)
 }

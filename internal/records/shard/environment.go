@@ -79,7 +79,7 @@ type Files interface {
 	// FindConfirmedUploads calls onFound only if this site knows that the peer has just confirmed an upload of each of files.
 	FindConfirmedUploads(files []ids.FileInfo, onFound func())
 	// DrainFiles is EnsureFiles at backlog priority.
-	DrainFiles(files []ids.FileInfo, done func([]storeapi.DrainFailure))
+	DrainFiles(files []ids.FileInfo, bases storeapi.Bases, done func([]storeapi.DrainFailure))
 	// FindAbsentFiles returns the files that no running node of this site has. It fails if a write quorum has not answered.
 	FindAbsentFiles(files []ids.FileInfo, done func(absent []ids.FileInfo, err error))
 	// ListFiles pages through this shard's share of the site's files. An empty cursor is the start and the end.

@@ -33,7 +33,7 @@ func (g *distantGroup) IsPeerSiteGone() bool { return g.isPeerGone }
 
 func (*distantGroup) RequestGrant(failover.GrantRequest, func(failover.Grant)) {}
 
-func (*instantGroup) DrainFiles([]ids.FileInfo, func([]storeapi.DrainFailure)) {}
+func (*instantGroup) DrainFiles([]ids.FileInfo, storeapi.Bases, func([]storeapi.DrainFailure)) {}
 
 func (g *distantGroup) CallPeer(call *Call, timeout time.Duration, done func(*Reply, error)) {
 	g.inFlightBytes += call.SizeVT()

@@ -20,7 +20,7 @@ type pinningGroup struct {
 
 func (g *pinningGroup) GetPinEpoch() uint64 { return g.epoch }
 
-func (*pinningGroup) DrainFiles([]ids.FileInfo, func([]storeapi.DrainFailure)) {}
+func (*pinningGroup) DrainFiles([]ids.FileInfo, storeapi.Bases, func([]storeapi.DrainFailure)) {}
 
 func (g *pinningGroup) EnsureFiles(files []ids.FileInfo, _ bool, done func(error)) {
 	g.pinEpochs = append(g.pinEpochs, g.epoch)

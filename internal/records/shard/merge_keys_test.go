@@ -41,7 +41,7 @@ func (g backlogGroup) InspectGroup(done func(GroupInspection, error)) {
 	g.postEvent(func() { done(GroupInspection{Sources: &crosssite.Sources{IsPending: true}}, nil) })
 }
 
-func (backlogGroup) DrainFiles([]ids.FileInfo, func([]storeapi.DrainFailure)) {}
+func (backlogGroup) DrainFiles([]ids.FileInfo, storeapi.Bases, func([]storeapi.DrainFailure)) {}
 
 // newBacklogPair returns a pair whose site a has lost site b.
 func newBacklogPair(t *testing.T) *backlogPair {

@@ -19,7 +19,7 @@ func TestOwedBatchEndsAtItsRecordOrByteLimit(t *testing.T) {
 		}
 		require.NoError(t, p.batch.Commit(nil))
 		expectedSequence := uint64(2 * owedBatchSize)
-		for state := (owedFileFetcher{includesClosed: true}); !state.isPassFinished; {
+		for state := (owedFileFetcher{pass: passAll}); !state.isPassFinished; {
 			if batch, isComplete := state.extendBatch(p.machine); isComplete {
 				require.Len(t, batch, expectedCount)
 				require.Equal(t, expectedSequence, batch[0].sequence)

@@ -200,9 +200,9 @@ func (r *hostedReplica) PushFiles(files []ids.FileInfo, done func(error)) {
 }
 
 // DrainFiles has no timeout, because the pacer may hold the files back for long.
-func (r *hostedReplica) DrainFiles(files []ids.FileInfo, done func([]storeapi.DrainFailure)) {
+func (r *hostedReplica) DrainFiles(files []ids.FileInfo, bases storeapi.Bases, done func([]storeapi.DrainFailure)) {
 	go func() {
-		failures := r.host.options.Files.Backlog.Drain(r.host.ctx, files)
+		failures := r.host.options.Files.Backlog.DrainWithBases(r.host.ctx, files, bases)
 		r.runTask(func() { done(failures) })
 	}()
 }

@@ -292,7 +292,7 @@ func (p *process) PushFiles(files []ids.FileInfo, done func(error)) {
 
 func (*process) FindConfirmedUploads([]ids.FileInfo, func()) {}
 
-func (p *process) DrainFiles(files []ids.FileInfo, done func([]storeapi.DrainFailure)) {
+func (p *process) DrainFiles(files []ids.FileInfo, _ storeapi.Bases, done func([]storeapi.DrainFailure)) {
 	store, epoch := p.site.files, p.pinEpoch
 	p.schedule(p.drawDuration(time.Millisecond, p.profile.maxDrainDelay), func() {
 		store.fetchFiles(files, epoch, func(failed []ids.FileInfo) {
