@@ -16,16 +16,16 @@ func (d *Downloader) OpenChecked(ctx context.Context, key ids.FileKey, checkFile
 		if err := checkFile(); err != nil {
 			return nil, 0, err
 		}
-		return d.Open(ctx, key)
+		return exportReader(d.openCounted(ctx, key, approveEveryFetch))
 	}
 	var check errgroup.Group
 	check.Go(checkFile)
-	reader, size, err := d.openFile(ctx, key, check.Wait)
+	reader, err := d.openCounted(ctx, key, check.Wait)
 	if checkErr := check.Wait(); checkErr != nil {
 		if err == nil {
 			_ = reader.Close() // It cannot fail.
 		}
 		return nil, 0, checkErr
 	}
-	return reader, size, err
+	return exportReader(reader, err)
 }

@@ -33,29 +33,49 @@ type Downloader struct {
 	peer     *PeerReplicator
 
 	readAheadSlots *admission.Budget
+	downloads      downloadCounter
+	popularChunks  chunkCache
 }
 
 // Open returns a reader that verifies bytes before it returns them, and the file's size. It falls back
 // to other replicas and then to the peer site. The error is problem.NotFound only if the file is
 // certainly at neither site. The reader uses ctx until it is closed.
 func (d *Downloader) Open(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
-	return d.openFile(ctx, key, func() error { return nil })
+	return exportReader(d.openFile(ctx, key, approveEveryFetch))
 }
 
-// openFile calls approveFetch before it turns to the peer site.
-func (d *Downloader) openFile(ctx context.Context, key ids.FileKey, approveFetch func() error) (storeapi.FileReader, int64, error) {
-	first, fetchDeadline := newChunkRead(key, 0), time.Now().Add(maxFetchWait)
-	source, fetch, err := d.readFirstChunk(ctx, first, approveFetch)
+func approveEveryFetch() error { return nil }
+
+func exportReader(reader *fileReader, err error) (storeapi.FileReader, int64, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	file := ids.FileInfo{Key: key, Size: int64(first.answer)}
+	return reader, reader.file.Size, nil
+}
+
+// openFile calls approveFetch before it turns to the peer site.
+func (d *Downloader) openFile(ctx context.Context, key ids.FileKey, approveFetch func() error) (*fileReader, error) {
+	first, fetchDeadline := newChunkRead(key, 0), time.Now().Add(maxFetchWait)
+	source, fetch, err := d.readFirstChunk(ctx, first, approveFetch)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := d.newFileReader(ctx, first, source)
+	if err == nil {
+		reader.fetch, reader.fetchDeadline = fetch, fetchDeadline
+	}
+	return reader, err
+}
+
+// newFileReader takes over first, which holds the first chunk.
+func (d *Downloader) newFileReader(ctx context.Context, first *chunkRead, source chunkSource) (*fileReader, error) {
+	file := ids.FileInfo{Key: first.key, Size: int64(first.answer)}
 	memory := newDownloadReservation(d.options.Admission.Memory, file)
 	if err := memory.acquireAmount(); err != nil {
 		first.releaseData()
-		return nil, 0, err
+		return nil, err
 	}
-	return &fileReader{downloader: d, ctx: ctx, file: file, source: source, memory: memory, current: first, fetch: fetch, fetchDeadline: fetchDeadline}, file.Size, nil
+	return &fileReader{downloader: d, ctx: ctx, file: file, source: source, memory: memory, current: first}, nil
 }
 
 // reserveFirstChunk assumes a full chunk. It asks for the file's size only if that does not fit.
