@@ -19,7 +19,7 @@ type singleSiteUpload struct {
 func (c *Client) uploadDocuments(ctx context.Context, documents []File, request *call) error {
 	var uploads []*singleSiteUpload
 	for _, document := range selectInlineFiles(documents) {
-		receipt, upload, err := c.sendUpload(ctx, document)
+		receipt, upload, err := c.sendUpload(ctx, "", document)
 		if err != nil {
 			return fmt.Errorf("upload document %q: %w", document.Name, err)
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -77,12 +78,18 @@ func (r *contentReader) Read(buffer []byte) (int, error) {
 
 // UploadFile stores the content of file.
 func (c *Client) UploadFile(ctx context.Context, file File) (FileReceipt, error) {
-	receipt, _, err := c.sendUpload(ctx, file)
+	return c.UploadFileForEnvelope(ctx, "", file)
+}
+
+// UploadFileForEnvelope is UploadFile with a hint, unless envelopeID is empty. If file starts with a file of that
+// envelope, as a signed PDF starts with its previous version, only the further bytes cross the link between the sites.
+func (c *Client) UploadFileForEnvelope(ctx context.Context, envelopeID string, file File) (FileReceipt, error) {
+	receipt, _, err := c.sendUpload(ctx, envelopeID, file)
 	return receipt, err
 }
 
 // sendUpload also returns its call, which can be attempted again at another site.
-func (c *Client) sendUpload(ctx context.Context, file File) (FileReceipt, *call, error) {
+func (c *Client) sendUpload(ctx context.Context, envelopeID string, file File) (FileReceipt, *call, error) {
 	if file.Content == nil {
 		return FileReceipt{}, nil, fmt.Errorf("upload file %q: Content is nil", file.Name)
 	}
@@ -91,6 +98,9 @@ func (c *Client) sendUpload(ctx context.Context, file File) (FileReceipt, *call,
 		return FileReceipt{}, nil, err
 	}
 	upload := &call{method: http.MethodPut, path: getFilePath(file.SHA256), body: body, fileHash: &file.SHA256}
+	if envelopeID != "" {
+		upload.query = "envelope=" + url.QueryEscape(envelopeID)
+	}
 	receipt, err := sendForJSON[FileReceipt](ctx, c, upload)
 	if err != nil {
 		return FileReceipt{}, nil, err

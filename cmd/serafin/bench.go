@@ -114,8 +114,9 @@ func newBenchBacklogCommand() *cobra.Command {
 func newBenchFilesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "files --cluster FILE", Short: "Measure upload, then download throughput in a closed loop"}
 	fileCount := command.Flags().Int("count", 2000, "number of files")
+	downloadsPerFile := command.Flags().Int("downloads-per-file", 1, "number of downloads of each file")
 	configureBenchMode(command, 400<<10, 256, func(ctx context.Context, options bench.Options) (*bench.Result, error) {
-		return bench.RunFiles(ctx, options, *fileCount)
+		return bench.RunFiles(ctx, options, *fileCount, *downloadsPerFile)
 	})
 	return command
 }

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,4 +65,22 @@ func TestCatchUpAndRebuildSendOnlyAppendedBytes(t *testing.T) {
 			}, withOneShard, scenario.WithoutCleanup)
 		})
 	}
+}
+
+func TestUploadThatNamesItsEnvelopeSendsOnlyItsAppendedBytes(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		api, document := s.NewSiteClient("a"), history.NewFile(800_000)
+		envelopeID := s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID
+		signed := client.NewFile("signed.pdf", document.AppendBytes(appendedSize).GetContent())
+		_, err := api.UploadFileForEnvelope(t.Context(), "no id", signed)
+		require.ErrorContains(t, err, `envelope is "no id"`)
+
+		startBytes := s.Virtual.GetLinkBytes()
+		receipt, err := api.UploadFileForEnvelope(t.Context(), envelopeID, signed)
+		require.NoError(t, err)
+		require.Equal(t, client.TwoSite, receipt.Durability)
+		_, err = s.NewSiteClient("b").DownloadFile(t.Context(), signed.SHA256, io.Discard)
+		require.NoError(t, err)
+		require.Less(t, s.Virtual.GetLinkBytes()-startBytes, document.Size/4)
+	}, withOneShard, scenario.WithoutCleanup)
 }

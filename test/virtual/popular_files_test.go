@@ -48,5 +48,7 @@ func TestPopularFileIsNotFoundOnceItIsCollected(t *testing.T) {
 		}
 		require.Equal(t, []int{http.StatusOK, http.StatusNotFound}, slices.Compact(statuses))
 		s.CheckHistory()
-	}, withOneShard, func(options *testcluster.Options) { options.FileGracePeriod, options.GCInterval = 3*time.Second, time.Second })
+	}, withOneShard, func(options *testcluster.Options) {
+		options.FileGracePeriod, options.GCInterval = 3*time.Second, time.Second
+	})
 }

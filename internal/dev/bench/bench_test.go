@@ -235,7 +235,7 @@ func TestClosedLoopModesWriteExactCounts(t *testing.T) {
 	require.EqualValues(t, 2*101, result.Audit.RecordCount)
 
 	options.FileSize = 300_001
-	result, err = RunFiles(t.Context(), options, 10)
+	result, err = RunFiles(t.Context(), options, 10, 1)
 	require.NoError(t, err)
 	require.EqualValues(t, 10*options.FileSize, getTotal(t, result, classDownload).ByteCount)
 }

@@ -61,10 +61,10 @@ func (g *generator) measureNow(class string, tenantIndex int, send func(*client.
 	return result
 }
 
-// RunFiles uploads fileCount new files as fast as the cluster accepts them, then downloads them.
-func RunFiles(ctx context.Context, options Options, fileCount int) (*Result, error) {
+// RunFiles uploads fileCount new files as fast as the cluster accepts them, then downloads each downloadsPerFile times.
+func RunFiles(ctx context.Context, options Options, fileCount, downloadsPerFile int) (*Result, error) {
 	const maxFileCount = 100_000_000 // The hashes are kept in memory.
-	if err := checkRange("count", fileCount, 1, maxFileCount); err != nil {
+	if err := errors.Join(checkRange("count", fileCount, 1, maxFileCount), checkRange("downloads-per-file", downloadsPerFile, 1, math.MaxInt32)); err != nil {
 		return nil, err
 	}
 	g, err := newGenerator(ctx, options)
@@ -76,7 +76,7 @@ func RunFiles(ctx context.Context, options Options, fileCount int) (*Result, err
 	return g.measureClosedLoop(ctx, "files", func() error {
 		err := runWorkers(ctx, fileCount, options.Concurrency, func(index int) error {
 			file := g.files.newFile("")
-			if g.measureNow(classUpload, index%len(g.clients), func(api *client.Client) outcome { return uploadFile(ctx, api, file) }).err == nil {
+			if g.measureNow(classUpload, index%len(g.clients), func(api *client.Client) outcome { return uploadFile(ctx, api, "", file) }).err == nil {
 				hashes[index] = file.SHA256
 			}
 			return nil
@@ -84,7 +84,8 @@ func RunFiles(ctx context.Context, options Options, fileCount int) (*Result, err
 		if err != nil {
 			return err
 		}
-		return runWorkers(ctx, fileCount, options.Concurrency, func(index int) error {
+		return runWorkers(ctx, fileCount*downloadsPerFile, options.Concurrency, func(index int) error {
+			index %= fileCount
 			if hash := hashes[index]; hash != (client.Hash{}) {
 				g.measureNow(classDownload, index%len(g.clients), func(api *client.Client) outcome { return downloadFile(ctx, api, hash) })
 			}

@@ -68,13 +68,13 @@ func (g *generator) newFloodSender(ctx context.Context, class string) (floodSend
 			return outcome{endTime: time.Now(), err: err}
 		}, nil
 	case classUpload:
-		return func(api *client.Client, _ *string) outcome { return uploadFile(ctx, api, g.files.newFile("")) }, nil
+		return func(api *client.Client, _ *string) outcome { return uploadFile(ctx, api, "", g.files.newFile("")) }, nil
 	case classDownload:
 		hashes := make([]client.Hash, floodFileCount)
 		err := runWorkers(ctx, floodFileCount, floodFileCount, func(index int) error {
 			file := g.files.newFile("")
 			hashes[index] = file.SHA256
-			return uploadFile(ctx, g.retryingClients[0], file).err
+			return uploadFile(ctx, g.retryingClients[0], "", file).err
 		})
 		return func(api *client.Client, _ *string) outcome {
 			return downloadFile(ctx, api, hashes[rand.IntN(floodFileCount)])

@@ -196,6 +196,7 @@ type write struct {
 func (g *generator) sendWrite(ctx context.Context, api *client.Client, model *envelopeModel, request write) outcome {
 	var result outcome
 	ctx, result.stages = captureStages(ctx)
+	id, _ := model.getState()
 	files := slices.Clone(request.files)
 	for index, file := range files {
 		if file.Content == nil {
@@ -203,13 +204,12 @@ func (g *generator) sendWrite(ctx context.Context, api *client.Client, model *en
 		}
 		result.byteCount += file.Size
 		if request.isUploadedFirst {
-			if upload := uploadFile(ctx, api, file); upload.err != nil {
+			if upload := uploadFile(ctx, api, id, file); upload.err != nil {
 				return upload
 			}
 			files[index] = file.GetReference()
 		}
 	}
-	id, _ := model.getState()
 	requestIndex := model.addRequest(request.stepType, request.partyID, files)
 	key := model.getIdempotencyKey(requestIndex)
 	var receipt client.Receipt
@@ -246,9 +246,9 @@ func (g *generator) readRecord(ctx context.Context, api *client.Client, model *e
 	return record, result.addEnvelopeID(id)
 }
 
-func uploadFile(ctx context.Context, api *client.Client, file client.File) outcome {
+func uploadFile(ctx context.Context, api *client.Client, envelopeID string, file client.File) outcome {
 	ctx, stages := captureStages(ctx)
-	receipt, err := api.UploadFile(ctx, file)
+	receipt, err := api.UploadFileForEnvelope(ctx, envelopeID, file)
 	if err == nil {
 		err = checkDurability(receipt.Durability)
 	}

@@ -13,4 +13,6 @@ type FileContent struct {
 	Body         io.Reader
 	// MaxSize, if positive, is an upper bound of the length of Body.
 	MaxSize int64
+	// EnvelopeHint is the zero value, or for PutFile an envelope of the tenant with one of whose files Body may start.
+	EnvelopeHint ids.EnvelopeKey
 }

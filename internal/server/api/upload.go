@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -51,7 +52,23 @@ func (c *call) getPathHash() (ids.Hash, error) {
 	return hash, nil
 }
 
-func (c *call) storeFile(content storeapi.FileContent) error {
+// parseEnvelopeHint returns the zero value without the query parameter envelope.
+func (c *call) parseEnvelopeHint() (ids.EnvelopeKey, error) {
+	query, _ := url.ParseQuery(c.request.RawQuery) // Other parameters are ignored, also malformed ones.
+	if !query.Has("envelope") {
+		return ids.EnvelopeKey{}, nil
+	}
+	id, err := ids.ParseEnvelopeID(query.Get("envelope"))
+	if err != nil {
+		return ids.EnvelopeKey{}, problem.Errorf(problem.InvalidRequest, "envelope is %.80q; expected the id of an envelope", query.Get("envelope"))
+	}
+	return ids.NewEnvelopeKey(c.identity.Tenant, id), nil
+}
+
+func (c *call) storeFile(content storeapi.FileContent) (err error) {
+	if content.EnvelopeHint, err = c.parseEnvelopeHint(); err != nil {
+		return err
+	}
 	if c.request.ContentLength > storeapi.MaxFileSize {
 		return newLengthError(c.request.ContentLength, storeapi.MaxFileSize)
 	}

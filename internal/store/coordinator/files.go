@@ -17,7 +17,7 @@ import (
 	"serafin.example/store/internal/records/shard"
 )
 
-// uploadFile takes the zero target for a file that arrives without a step. onSent is that of blob.UploadRequest.
+// uploadFile takes a target without Request for a file that arrives without a step. onSent is that of blob.UploadRequest.
 func (s *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent, onSent func(ids.FileInfo)) (guardedUpload, error) {
 	if err := cmp.Or(s.checkNotFencedOrIsolated(), s.checkPeerSpace()); err != nil {
 		return guardedUpload{}, err
@@ -36,7 +36,7 @@ func (s *EnvelopeService) uploadFile(ctx context.Context, tenant ids.Tenant, tar
 // PutFile implements storeapi.Store. While the peer site is gone, the upload becomes an entry of a
 // shard's log, which puts the file on the peer's owed list when it returns.
 func (s *EnvelopeService) PutFile(ctx context.Context, tenant ids.Tenant, content storeapi.FileContent) (storeapi.FileReceipt, error) {
-	upload, err := s.uploadFile(ctx, tenant, storeapi.StageTarget{}, content, nil)
+	upload, err := s.uploadFile(ctx, tenant, storeapi.StageTarget{Key: content.EnvelopeHint}, content, nil)
 	if err != nil {
 		return storeapi.FileReceipt{}, err
 	}
