@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/dev/history"
@@ -16,6 +17,7 @@ type envelope struct {
 	// externalID and bulkSendID select the envelope in a list.
 	externalID, bulkSendID string
 	parties                []client.Party
+	documents              []history.File
 
 	version       int
 	isTerminal    bool
@@ -40,6 +42,8 @@ type pool struct {
 	all, open, hot, terminal []*envelope
 	writes                   []write
 	files                    []tenantFile
+	// extensionCount gives each file that extends a document its own size.
+	extensionCount atomic.Int64
 }
 
 // pickSkewed returns an item with a probability inversely proportional to its age in the list.
@@ -62,7 +66,7 @@ func appendItem[T any](p *pool, items *[]T, item T) {
 
 // addEnvelope adds the envelope of an acknowledged create.
 func (p *pool) addEnvelope(create *history.Operation) *envelope {
-	added := &envelope{tenant: create.Tenant, id: create.EnvelopeID, externalID: create.Request.ID, bulkSendID: create.BulkSendID, parties: create.Request.Parties, version: 1}
+	added := &envelope{tenant: create.Tenant, id: create.EnvelopeID, externalID: create.Request.ID, bulkSendID: create.BulkSendID, parties: create.Request.Parties, documents: create.Request.Files, version: 1}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.all, p.open = append(p.all, added), append(p.open, added)

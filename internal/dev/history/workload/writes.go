@@ -52,6 +52,14 @@ func (t *task) drawFile() history.File {
 	return history.NewFile(size)
 }
 
+// drawSignedFile extends a document that is not small, so that only the appended bytes cross the link.
+func (t *task) drawSignedFile(target *envelope) history.File {
+	if t.isExtended && len(target.documents) > 0 && target.documents[0].Size > 2*maxSmallFileSize {
+		return target.documents[0].AppendBytes(int(t.pool.extensionCount.Add(1)))
+	}
+	return t.drawFile()
+}
+
 func (t *task) newCreate(parties []client.Party) *history.Request {
 	request := t.recorder.NewRequest(client.StepCreate)
 	request.Parties, request.Files, request.IsMultipart = parties, []history.File{t.drawFile()}, true
@@ -124,7 +132,7 @@ func (t *task) drawAction(target *envelope, viewPercent int) *history.Request {
 	case party.Role == client.RoleApprover:
 		request.Type = client.StepApprove
 	case t.drawChance(70):
-		request.Files, request.IsMultipart = []history.File{t.drawFile()}, true
+		request.Files, request.IsMultipart = []history.File{t.drawSignedFile(target)}, true
 	default:
 		if file, isFound := pickSkewed(t.pool, t.random, &t.pool.files); isFound && file.tenant == target.tenant {
 			request.Files = []history.File{file.File}
