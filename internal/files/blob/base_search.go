@@ -19,7 +19,9 @@ const earlyCopyRatio = 8
 // baseSearch holds back the crossing of an upload until it is known which base the file starts with, if any.
 // It takes each segment after matcher has.
 type baseSearch struct {
-	upload  *Upload
+	upload *Upload
+	// digest uses matcher until the search ends.
+	digest  *fileDigest
 	matcher prefixMatcher
 	misses  *baseMissCounter
 	// listed delivers the result of ListBases. It is nil once candidates is set.
@@ -36,11 +38,12 @@ type baseSearch struct {
 // startBaseSearch returns nil if the whole file crosses as it arrives.
 func (u *Upload) startBaseSearch(request UploadRequest, digest *fileDigest) *baseSearch {
 	misses := u.peer.baseMisses.getCounter(request.Tenant)
-	if request.ListBases == nil || u.peerStream == nil || !u.peer.supportsExtensions() || !misses.admitSearch() {
+	isSmall := request.MaxSize > 0 && request.MaxSize < minBaseSize
+	if request.ListBases == nil || isSmall || u.peerStream == nil || !u.peer.supportsExtensions() || !misses.admitSearch() {
 		return nil
 	}
 	listed := make(chan []ids.FileInfo, 1)
-	search := &baseSearch{upload: u, matcher: newPrefixMatcher(), misses: misses, listed: listed}
+	search := &baseSearch{upload: u, digest: digest, matcher: newPrefixMatcher(), misses: misses, listed: listed}
 	digest.hasher = &search.matcher
 	request.ListBases(func(files []ids.FileInfo) { listed <- files })
 	return search
@@ -100,7 +103,7 @@ func (s *baseSearch) addSegment(ctx context.Context, segment iobuffer.Shared) {
 // endSearch sends the held segments except the last, which stays valid until they are released.
 func (s *baseSearch) endSearch(ctx context.Context) (last iobuffer.Shared) {
 	u := s.upload
-	s.hasEnded = true
+	s.hasEnded, s.digest.hasher = true, s.matcher.Cloner
 	s.misses.recordSearch(s.base.Size > 0)
 	if s.base.Size+int64(s.held.Size) < u.Size {
 		// WaitForPeer pushes the file from this site's copies.
