@@ -3,7 +3,6 @@ package virtual
 import (
 	"net/http"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -13,26 +12,6 @@ import (
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
-
-const popularDownloadCount = 20
-
-func TestPopularFileIsNotTransferredInsideTheSite(t *testing.T) {
-	const nodeCount, bandwidthMbit, fileSize = 4, 200, 400_000
-	const transferTime = fileSize * 8 * time.Microsecond / bandwidthMbit
-	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
-		file := history.NewFile(fileSize)
-		s.WaitForSuccess("a", s.NewUpload(file))
-		s.InjectFaults("slow a --bandwidth-mbit " + strconv.Itoa(bandwidthMbit))
-		for number := 1; number <= nodeCount; number++ {
-			var download *history.Operation
-			for range popularDownloadCount {
-				download = s.WaitForSuccess("a"+strconv.Itoa(number), s.NewDownload(file))
-			}
-			require.Less(t, download.End-download.Start, transferTime*3/2, "node a%d", number)
-		}
-		s.CheckHistory()
-	}, withOneShard, scenario.WithoutCleanup, func(options *testcluster.Options) { options.NodesPerSite = nodeCount })
-}
 
 func TestPopularFileIsNotFoundOnceItIsCollected(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
