@@ -1000,6 +1000,84 @@ func (x *StoredFormat) GetVersion() uint32 {
 	return 0
 }
 
+// TermReport says that a verified replica leads in term, or follows that term's leader.
+type TermReport struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Group      uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Term       uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	RaftId     uint64                 `protobuf:"varint,4,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	// Set by a leader that has answered from its state.
+	Voters        []uint64 `protobuf:"varint,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermReport) Reset() {
+	*x = TermReport{}
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermReport) ProtoMessage() {}
+
+func (x *TermReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_multiraft_multiraft_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermReport.ProtoReflect.Descriptor instead.
+func (*TermReport) Descriptor() ([]byte, []int) {
+	return file_internal_multiraft_multiraft_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TermReport) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *TermReport) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *TermReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermReport) GetRaftId() uint64 {
+	if x != nil {
+		return x.RaftId
+	}
+	return 0
+}
+
+func (x *TermReport) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 var File_internal_multiraft_multiraft_proto protoreflect.FileDescriptor
 
 const file_internal_multiraft_multiraft_proto_rawDesc = "" +
@@ -1091,7 +1169,16 @@ const file_internal_multiraft_multiraft_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\"(\n" +
 	"\fStoredFormat\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion*\x95\x01\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\x87\x01\n" +
+	"\n" +
+	"TermReport\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
+	"\araft_id\x18\x04 \x01(\x04R\x06raftId\x12\x16\n" +
+	"\x06voters\x18\x05 \x03(\x04R\x06voters*\x95\x01\n" +
 	"\x10ReplicaCondition\x12\x1c\n" +
 	"\x18REPLICA_CONDITION_ABSENT\x10\x00\x12!\n" +
 	"\x1dREPLICA_CONDITION_QUARANTINED\x10\x01\x12 \n" +
@@ -1111,7 +1198,7 @@ func file_internal_multiraft_multiraft_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_multiraft_multiraft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_multiraft_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_multiraft_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_multiraft_multiraft_proto_goTypes = []any{
 	(ReplicaCondition)(0),   // 0: serafin.multiraft.v1.ReplicaCondition
 	(*WireFrame)(nil),       // 1: serafin.multiraft.v1.WireFrame
@@ -1125,7 +1212,8 @@ var file_internal_multiraft_multiraft_proto_goTypes = []any{
 	(*StoredReplica)(nil),   // 9: serafin.multiraft.v1.StoredReplica
 	(*StoredDiskState)(nil), // 10: serafin.multiraft.v1.StoredDiskState
 	(*StoredFormat)(nil),    // 11: serafin.multiraft.v1.StoredFormat
-	nil,                     // 12: serafin.multiraft.v1.ReplicaAnswer.TermsEntry
+	(*TermReport)(nil),      // 12: serafin.multiraft.v1.TermReport
+	nil,                     // 13: serafin.multiraft.v1.ReplicaAnswer.TermsEntry
 }
 var file_internal_multiraft_multiraft_proto_depIdxs = []int32{
 	2,  // 0: serafin.multiraft.v1.WireFrame.messages:type_name -> serafin.multiraft.v1.WireMessage
@@ -1133,7 +1221,7 @@ var file_internal_multiraft_multiraft_proto_depIdxs = []int32{
 	3,  // 2: serafin.multiraft.v1.WireMessage.query:type_name -> serafin.multiraft.v1.ReplicaQuery
 	4,  // 3: serafin.multiraft.v1.WireMessage.answer:type_name -> serafin.multiraft.v1.ReplicaAnswer
 	0,  // 4: serafin.multiraft.v1.ReplicaAnswer.condition:type_name -> serafin.multiraft.v1.ReplicaCondition
-	12, // 5: serafin.multiraft.v1.ReplicaAnswer.terms:type_name -> serafin.multiraft.v1.ReplicaAnswer.TermsEntry
+	13, // 5: serafin.multiraft.v1.ReplicaAnswer.terms:type_name -> serafin.multiraft.v1.ReplicaAnswer.TermsEntry
 	2,  // 6: serafin.multiraft.v1.SnapshotChunk.message:type_name -> serafin.multiraft.v1.WireMessage
 	7,  // 7: serafin.multiraft.v1.SnapshotChunk.applied:type_name -> serafin.multiraft.v1.AppliedState
 	8,  // [8:8] is the sub-list for method output_type
@@ -1155,7 +1243,7 @@ func file_internal_multiraft_multiraft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_multiraft_multiraft_proto_rawDesc), len(file_internal_multiraft_multiraft_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

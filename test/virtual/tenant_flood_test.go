@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -24,7 +25,9 @@ import (
 type flood struct {
 	// requestCount requests exceed the allowance of 2 s.
 	requestCount int
-	sendRequest  func() error
+	// lookupDuration is the time after which the node knows that a request belongs to the flood.
+	lookupDuration time.Duration
+	sendRequest    func() error
 }
 
 // countRefusals sends all requests at once, and requires that each succeeds or gets 429 without a wait.
@@ -36,7 +39,7 @@ func (f flood) countRefusals(t *testing.T) int {
 			startTime := time.Now()
 			if err := f.sendRequest(); err != nil {
 				assert.True(t, client.HasCode(err, client.CodeOverloaded), err)
-				assert.Less(t, time.Since(startTime), 100*time.Millisecond)
+				assert.Less(t, time.Since(startTime), f.lookupDuration+100*time.Millisecond)
 				refusalCount.Add(1)
 			}
 		})
@@ -53,20 +56,31 @@ func newFloods(t *testing.T, api *client.Client) map[string]flood {
 		func(client.BulkResult) error { return nil }))
 	var feedReadCount atomic.Int64
 	return map[string]flood{
-		"feed": {16, func() error {
+		"feed": {16, 0, func() error {
 			// Equal requests would share one read.
 			_, err := api.ReadEvents(ctx, client.EventQuery{Limit: pageLength - int(feedReadCount.Add(1)%16)})
 			return err
 		}},
-		"list": {16, func() error {
+		"list": {16, 0, func() error {
 			_, err := api.ListEnvelopes(ctx, client.ListQuery{Limit: pageLength})
 			return err
 		}},
-		"download": {1100, func() error {
+		"empty list": {200, 0, func() error {
+			_, err := api.ListEnvelopes(ctx, client.ListQuery{Limit: 1, ExternalID: "absent"})
+			return err
+		}},
+		// Its lookup at both sites may follow a wait of 1 s for the allowance of downloads.
+		"unknown file": {200, time.Second + linkRoundTrip + 200*time.Millisecond, func() error {
+			if _, err := api.DownloadFile(ctx, client.Hash{}, io.Discard); !client.HasCode(err, client.CodeNotFound) {
+				return cmp.Or(err, errors.New("the file exists"))
+			}
+			return nil
+		}},
+		"download": {1100, 0, func() error {
 			_, err := api.DownloadFile(ctx, document.SHA256, io.Discard)
 			return err
 		}},
-		"upload": {20, func() error {
+		"upload": {20, 0, func() error {
 			_, err := api.UploadFile(ctx, client.NewFile("scan.pdf", append(make([]byte, 1<<20), rand.Text()...)))
 			return err
 		}},

@@ -39,6 +39,14 @@ func (t *Throttle) chargeAndWait(ctx context.Context, account Account, cost int6
 	return clock.Sleep(ctx, delay)
 }
 
+// IsDelaying reports whether AdmitCost would wait or refuse.
+func (t *Throttle) IsDelaying(account Account) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	balance := t.rule.refillBalance(time.Now(), account.Tenant).balances[account.Class]
+	return t.rule.rateFactor != 0 && balance < 0
+}
+
 // SettlePage follows AdmitCost for a page of a list or of the feed.
 func (t *Throttle) SettlePage(tenant ids.Tenant, estimatedCost, actualCost int64) {
 	t.mutex.Lock()

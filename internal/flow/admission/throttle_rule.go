@@ -10,6 +10,12 @@ import (
 // RowCost is the cost of one row of a list or of the feed. That of a download or an upload is its length.
 const RowCost = 1 << 10
 
+// ComputeSurveyCost returns the cost of one call of every shard of a site.
+func ComputeSurveyCost(nodeCount, shardCount int) int64 {
+	const rowsPerNode = 8
+	return int64(nodeCount*rowsPerNode+shardCount) * RowCost
+}
+
 // allowances holds the cost that one tenant always gets at a node. Each create or action adds perStep, so that the reads and
 // files of signing are no flood at any rate. A tenant can save the allowance of one second.
 var allowances = [classCount]struct{ perSecond, perStep float64 }{

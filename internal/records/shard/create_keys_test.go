@@ -38,7 +38,9 @@ func TestLookupBarsTheKeyAtASiteThatThenLosesItsPeer(t *testing.T) {
 			replica := pair.groups[site].replicas[0]
 			if lookup, _ := newCreateCall(site.GetPeer()); isLookedUp {
 				lookup.Operations.Operations[0].Kind = OperationKind_OPERATION_KIND_FIND_CREATE
-				pair.groups[site].postEvent(func() { replica.leader.operations.startOperations(lookup.Operations, true, nil, func(*Reply) {}) })
+				pair.groups[site].postEvent(func() {
+					replica.leader.operations.startOperations(lookup.Operations, callerEvidence{isForwarded: true}, func(*Reply) {})
+				})
 				pair.runEvents()
 			}
 			replica.leader.lease.expiry, replica.leader.peer.isAbsent = time.Time{}, true

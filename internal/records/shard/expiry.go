@@ -83,7 +83,7 @@ func (s *expiryScanner) expireEnvelopes() {
 	}
 	s.isRunning = true
 	// Marked as forwarded, an operation is never sent to the peer, which expires its own envelopes.
-	s.operations.startOperations(&Operations{Operations: operations, TimeoutMilliseconds: uint32(expiryTimeout.Milliseconds())}, true, nil, func(reply *Reply) {
+	s.operations.startOperations(&Operations{Operations: operations, TimeoutMilliseconds: uint32(expiryTimeout.Milliseconds())}, callerEvidence{isForwarded: true}, func(reply *Reply) {
 		for _, result := range reply.Results {
 			err := result.GetError()
 			s.hasFailure = s.hasFailure || result.NeedsRetry || problem.HasCode(err, problem.Unavailable) || problem.HasCode(err, problem.Overloaded)

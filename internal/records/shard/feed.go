@@ -56,18 +56,20 @@ func (f *feedServer) handleFeedRequest(request *FeedRequest, reply func(*Reply))
 		f.findFeedEnd(ids.Tenant(request.Tenant), reply)
 		return
 	}
-	f.proposer.runAsLeader(func() {
-		switch {
-		case f.isStopped || !f.confirmer.canServe(), f.pages.isPaused(ids.Tenant(request.Tenant), f.environment.GetTime()):
-			reply(&Reply{IsRefused: true})
-		case request.Mode == FeedMode_FEED_MODE_WATCH:
-			f.startFeedWatch(request, reply)
-		case f.isBeyondPeerLog(request.AfterPositions) && !f.peer.isOutOfService() && f.lease.isProbeUseful():
-			f.checkCursorAtPeer(request, reply)
-		default:
-			f.answerFeedRequest(request, reply)
-		}
-	})
+	f.proposer.runAsLeader(func() { f.serveAsLeader(request, reply) })
+}
+
+func (f *feedServer) serveAsLeader(request *FeedRequest, reply func(*Reply)) {
+	switch {
+	case f.isStopped || !f.confirmer.canServe(), f.pages.isPaused(ids.Tenant(request.Tenant), f.environment.GetTime()):
+		reply(&Reply{IsRefused: true})
+	case request.Mode == FeedMode_FEED_MODE_WATCH:
+		f.startFeedWatch(request, reply)
+	case f.isBeyondPeerLog(request.AfterPositions) && !f.peer.isOutOfService() && f.lease.isProbeUseful():
+		f.checkCursorAtPeer(request, reply)
+	default:
+		f.answerFeedRequest(request, reply)
+	}
 }
 
 func (f *feedServer) answerFeedRequest(request *FeedRequest, reply func(*Reply)) {

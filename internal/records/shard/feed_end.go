@@ -17,7 +17,7 @@ func (f *feedServer) findFeedEnd(tenant ids.Tenant, reply func(*Reply)) {
 	request := &Operations{
 		Operations: []*Operation{{Kind: OperationKind_OPERATION_KIND_FIND_FEED_END, EnvelopeKey: key[:]}}, TimeoutMilliseconds: uint32(feedEndTimeout.Milliseconds()),
 	}
-	f.operations.startOperations(request, false, nil, func(answer *Reply) {
+	f.operations.startOperations(request, callerEvidence{}, func(answer *Reply) {
 		if page := answer.Results[0].FeedPage; page != nil {
 			answer = &Reply{FeedPage: page}
 		}

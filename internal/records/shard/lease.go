@@ -66,14 +66,18 @@ func (s *peerLease) requestProbe() { s.isProbeRequested, s.earliestProbeTime = t
 
 // hasCompleteLease reports whether this site knows every envelope of either origin that was final when o arrived.
 func (s *peerLease) hasCompleteLease(o *operation) bool {
-	return !s.isPartial && !s.protocol.IsRecovering() && s.hasLease(o)
+	return !s.protocol.IsRecovering() && (!s.isPartial && s.hasLease(o) || s.hasRelayedLease(o))
 }
 
 func (s *peerLease) hasLease(o *operation) bool { return s.hasLeaseAfter(o.earlierProbeCount) }
 
 // hasLeaseAfter reports whether a probe after the first earlierProbeCount has obtained a valid lease.
 func (s *peerLease) hasLeaseAfter(earlierProbeCount uint64) bool {
-	return s.probeNumber > earlierProbeCount && s.protocol.CanUseLease(s.detachNumber) && s.protocol.MirrorPosition >= s.requiredMirrorPosition
+	return s.probeNumber > earlierProbeCount && s.canUseLease(s.detachNumber)
+}
+
+func (s *peerLease) canUseLease(detachNumber uint64) bool {
+	return s.protocol.CanUseLease(detachNumber) && s.protocol.MirrorPosition >= s.requiredMirrorPosition
 }
 
 // hasUnexpiredLease reads the clocks itself, because the process may have been paused since the event began.
@@ -82,14 +86,23 @@ func (s *peerLease) hasUnexpiredLease() bool {
 	return !clocks.MayAllStop && s.hasLeaseAfter(0) && s.environment.GetTime().Before(s.expiry) && clocks.readAll().GetMaxElapsed(s.requestClocks) < leaseDuration
 }
 
+// requireMirrorPosition takes the report that came with a lease.
+func (s *peerLease) requireMirrorPosition(report *Report) {
+	if s.requiredMirrorPosition == 0 && s.environment.GetRestartEpoch() != 0 {
+		s.requiredMirrorPosition = report.Confirmation.LogPosition
+	}
+}
+
 func (s *peerLease) handleProbe(reply func(*Reply)) {
-	s.proposer.runAsLeader(func() {
-		isIssued := !s.isStopped && !s.protocol.IsDetached && s.confirmer.canServe()
-		if isIssued {
-			s.recordIssue(s.environment.GetTime())
-		}
-		reply(&Reply{HasLease: isIssued, IsLeasePartial: s.protocol.MayLackOwnSteps()})
-	})
+	s.proposer.runAsLeader(func() { s.answerProbe(reply) })
+}
+
+func (s *peerLease) answerProbe(reply func(*Reply)) {
+	isIssued := !s.isStopped && !s.protocol.IsDetached && s.confirmer.canServe()
+	if isIssued {
+		s.recordIssue(s.environment.GetTime())
+	}
+	reply(&Reply{HasLease: isIssued, IsLeasePartial: s.protocol.MayLackOwnSteps()})
 }
 
 // isProbeUseful is false if a probe would only show that the peer's log must be ingested first.
@@ -159,9 +172,7 @@ func (s *peerLease) sendProbe() {
 			s.earliestProbeTime = s.now.Add(retryDelay)
 		case number < s.probeNumber:
 		case reply.HasLease:
-			if s.requiredMirrorPosition == 0 && s.environment.GetRestartEpoch() != 0 {
-				s.requiredMirrorPosition = reply.Report.Confirmation.LogPosition
-			}
+			s.requireMirrorPosition(reply.Report)
 			s.probeNumber, s.requestClocks = number, sendClocks
 			s.isPartial = reply.IsLeasePartial
 			s.expiry, s.detachNumber = sendTime.Add(leaseDuration), reply.Report.DetachNumber

@@ -71,7 +71,7 @@ func New(options Options) *Coordinator {
 		EnvelopeService: envelopes,
 		Service: query.NewService(query.Options{
 			ClusterID: options.ClusterID, Site: view.site, ShardCount: options.ShardCount, Admission: options.Admission,
-			Shards: options.Shards, SubmitOperation: shards.submitOperation, CheckServing: view.checkNotFencedOrIsolated,
+			Shards: options.Shards, SubmitOperation: shards.submitOperation, CheckServing: view.checkNotFencedOrIsolated, CountNodes: view.countNodes,
 		}),
 		BulkSender:       &BulkSender{shards, envelopes, scheduler},
 		SiteController:   newSiteController(view, status),

@@ -16,6 +16,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/files/blob"
+	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
 )
@@ -154,11 +155,19 @@ func (r *fileRecords) findSiteReferences(ctx context.Context, request *shard.Fil
 func (r *fileRecords) addNodeReferences(ctx context.Context, request *shard.FileRequest, total *shard.FileReply) (hasAnswered map[ids.Shard]bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*ledShardTimeout)
 	defer cancel()
-	payload, _ := request.MarshalVT()
-	hasAnswered = make(map[ids.Shard]bool, r.options.ShardCount)
+	payload, _ := (&shard.FileRequest{Files: request.Files, IsSurveyed: r.options.Shards.CanSurvey()}).MarshalVT()
+	var replies []*NodeReferences
+	terms := multiraft.TermSet{}
 	for _, encoded := range r.options.Transport.CallEach(ctx, r.options.SiteMap.GetMap().GetNodes(), r.options.Liveness.IsUp, methodFindNodeReferences, payload) {
-		var reply NodeReferences
-		if reply.UnmarshalVT(encoded) != nil || addReferences(total, &shard.FileReply{IsReferenced: reply.IsReferenced, UncertainIndexes: reply.UncertainIndexes}) != nil {
+		if reply := new(NodeReferences); reply.UnmarshalVT(encoded) == nil {
+			replies = append(replies, reply)
+			terms.AddReports(reply.Terms)
+		}
+	}
+	hasAnswered = make(map[ids.Shard]bool, r.options.ShardCount)
+	for _, reply := range replies {
+		reply.resolveClaims(terms)
+		if addReferences(total, &shard.FileReply{IsReferenced: reply.IsReferenced, UncertainIndexes: reply.UncertainIndexes}) != nil {
 			continue
 		}
 		for _, id := range reply.Shards {
@@ -166,6 +175,22 @@ func (r *fileRecords) addNodeReferences(ctx context.Context, request *shard.File
 		}
 	}
 	return hasAnswered
+}
+
+// resolveClaims adds the claimed shards to Shards if terms confirms all of them. Otherwise it clears IsReferenced, because
+// a deposed leader may have a reference that is purged.
+func (n *NodeReferences) resolveClaims(terms multiraft.TermSet) {
+	if slices.ContainsFunc(n.Claims, func(claim *multiraft.TermReport) bool { return !terms.ConfirmsClaim(claim) }) {
+		clear(n.IsReferenced)
+	} else {
+		n.addShards(n.Claims)
+	}
+}
+
+func (n *NodeReferences) addShards(claims []*multiraft.TermReport) {
+	for _, claim := range claims {
+		n.Shards = append(n.Shards, uint32(claim.Group))
+	}
 }
 
 func (r *fileRecords) serveNodeReferences(payload []byte) ([]byte, error) {
@@ -182,11 +207,16 @@ func (r *fileRecords) serveNodeReferences(payload []byte) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), ledShardTimeout)
 	defer cancel()
-	isReferenced, shards, err := r.options.Shards.FindReferences(ctx, keys)
+	isReferenced, claims, err := r.options.Shards.FindReferences(ctx, keys, request.IsSurveyed)
 	if err != nil {
 		return nil, err
 	}
-	reply := &NodeReferences{IsReferenced: isReferenced, Shards: shards}
+	reply := &NodeReferences{IsReferenced: isReferenced}
+	if request.IsSurveyed {
+		reply.Claims, reply.Terms = claims, r.options.Shards.ReportTerms()
+	} else {
+		reply.addShards(claims)
+	}
 	for index, key := range keys {
 		if r.options.Files.Losses.IsUnreadable(key) {
 			reply.UncertainIndexes = append(reply.UncertainIndexes, uint32(index))

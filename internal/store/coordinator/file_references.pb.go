@@ -12,6 +12,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
+	multiraft "serafin.example/store/internal/multiraft"
 	sync "sync"
 	unsafe "unsafe"
 )
@@ -28,12 +29,15 @@ type NodeReferences struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in serafin.shard.v1.FileReply.
 	IsReferenced []bool `protobuf:"varint,1,rep,packed,name=is_referenced,json=isReferenced,proto3" json:"is_referenced,omitempty"`
-	// The shards that have answered.
+	// The shards that have answered, unless the request has is_surveyed.
 	Shards []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// The files that were uploaded, but have no readable copy on this node.
 	UncertainIndexes []uint32 `protobuf:"varint,4,rep,packed,name=uncertain_indexes,json=uncertainIndexes,proto3" json:"uncertain_indexes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With is_surveyed: the leaders that have answered, and the terms of all replicas on this node.
+	Claims        []*multiraft.TermReport `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty"`
+	Terms         []*multiraft.TermReport `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReferences) Reset() {
@@ -87,15 +91,31 @@ func (x *NodeReferences) GetUncertainIndexes() []uint32 {
 	return nil
 }
 
+func (x *NodeReferences) GetClaims() []*multiraft.TermReport {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *NodeReferences) GetTerms() []*multiraft.TermReport {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 var File_internal_store_coordinator_file_references_proto protoreflect.FileDescriptor
 
 const file_internal_store_coordinator_file_references_proto_rawDesc = "" +
 	"\n" +
-	"0internal/store/coordinator/file_references.proto\x12\x16serafin.coordinator.v1\"z\n" +
+	"0internal/store/coordinator/file_references.proto\x12\x16serafin.coordinator.v1\x1a\"internal/multiraft/multiraft.proto\"\xec\x01\n" +
 	"\x0eNodeReferences\x12#\n" +
 	"\ris_referenced\x18\x01 \x03(\bR\fisReferenced\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12+\n" +
-	"\x11uncertain_indexes\x18\x04 \x03(\rR\x10uncertainIndexesB2Z0serafin.example/store/internal/store/coordinatorb\x06proto3"
+	"\x11uncertain_indexes\x18\x04 \x03(\rR\x10uncertainIndexes\x128\n" +
+	"\x06claims\x18\x05 \x03(\v2 .serafin.multiraft.v1.TermReportR\x06claims\x126\n" +
+	"\x05terms\x18\x06 \x03(\v2 .serafin.multiraft.v1.TermReportR\x05termsB2Z0serafin.example/store/internal/store/coordinatorb\x06proto3"
 
 var (
 	file_internal_store_coordinator_file_references_proto_rawDescOnce sync.Once
@@ -111,14 +131,17 @@ func file_internal_store_coordinator_file_references_proto_rawDescGZIP() []byte 
 
 var file_internal_store_coordinator_file_references_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_internal_store_coordinator_file_references_proto_goTypes = []any{
-	(*NodeReferences)(nil), // 0: serafin.coordinator.v1.NodeReferences
+	(*NodeReferences)(nil),       // 0: serafin.coordinator.v1.NodeReferences
+	(*multiraft.TermReport)(nil), // 1: serafin.multiraft.v1.TermReport
 }
 var file_internal_store_coordinator_file_references_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: serafin.coordinator.v1.NodeReferences.claims:type_name -> serafin.multiraft.v1.TermReport
+	1, // 1: serafin.coordinator.v1.NodeReferences.terms:type_name -> serafin.multiraft.v1.TermReport
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_coordinator_file_references_proto_init() }

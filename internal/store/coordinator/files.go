@@ -14,6 +14,7 @@ import (
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
+	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -142,7 +143,7 @@ func (s *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey) (storea
 	if err := s.checkNotFencedOrIsolated(); err != nil {
 		return nil, 0, err
 	}
-	ctx, lookups := s.prepareReferenceLookups(ctx)
+	ctx, lookups := s.prepareReferenceLookups(ctx, true)
 	isUnproven := false
 	reader, size, err := s.options.Files.Downloader.OpenChecked(ctx, key, func() error {
 		index, err := s.findDeletedFile(ctx, lookups, []ids.FileKey{key})
@@ -167,6 +168,9 @@ func (s *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey) (storea
 // With an error, the deletion of that file cannot be confirmed.
 func (s *EnvelopeService) findDeletedFile(ctx context.Context, lookups *referenceLookups, keys []ids.FileKey) (index int, err error) {
 	files, err := s.options.Files.Downloader.FindUnprovenFiles(ctx, keys)
+	if err == nil && len(files) > 0 && lookups.isThrottled {
+		err = s.admitSearch(ctx, keys[0].GetTenant())
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -182,11 +186,28 @@ func (s *EnvelopeService) findDeletedFile(ctx context.Context, lookups *referenc
 }
 
 // prepareReferenceLookups returns a context under which the shards are searched while the peer site is asked for a file.
-func (s *EnvelopeService) prepareReferenceLookups(ctx context.Context) (context.Context, *referenceLookups) {
-	lookups := &referenceLookups{batcher: s.references}
+// With isThrottled, no such search starts for a tenant that admitSearch would delay.
+func (s *EnvelopeService) prepareReferenceLookups(ctx context.Context, isThrottled bool) (context.Context, *referenceLookups) {
+	lookups := &referenceLookups{batcher: s.references, isThrottled: isThrottled}
 	return blob.WithSiteMissObserver(ctx, func(key ids.FileKey) {
-		lookups.startLookup(key)
+		if !isThrottled || !s.options.Admission.Throttle.IsDelaying(admission.Account{Tenant: key.GetTenant(), Class: admission.ClassBulk}) {
+			lookups.startLookup(key)
+		}
 	}), lookups
+}
+
+// admitSearch waits for the tenant's turn to search the shards of both sites for a file.
+func (s *EnvelopeService) admitSearch(ctx context.Context, tenant ids.Tenant) error {
+	throttle, cost := &s.options.Admission.Throttle, 2*admission.ComputeSurveyCost(s.countNodes(), s.options.ShardCount)
+	account := admission.Account{Tenant: tenant, Class: admission.ClassBulk}
+	if throttle.IsDelaying(account) {
+		admission.ReleaseTicket(ctx)
+	}
+	err := throttle.AdmitCost(ctx, account, cost)
+	if err == nil {
+		throttle.SettlePage(tenant, cost, cost)
+	}
+	return err
 }
 
 // checkAbsentFile takes a file that neither site had. If an envelope lists it, the file is lost and not
@@ -201,7 +222,7 @@ func (s *EnvelopeService) checkAbsentFile(ctx context.Context, lookups *referenc
 // resolveFiles is blob.Resolver.Resolve, except that no envelope lists the first file with blob.UnknownSize.
 func (s *EnvelopeService) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
 	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
-	ctx, lookups := s.prepareReferenceLookups(ctx)
+	ctx, lookups := s.prepareReferenceLookups(ctx, false)
 	if index, err := s.findDeletedFile(ctx, lookups, keys); index >= 0 {
 		sizes := make([]int64, len(keys))
 		sizes[index] = blob.UnknownSize

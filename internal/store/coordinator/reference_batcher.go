@@ -44,8 +44,10 @@ func newReferenceBatcher(findReferenced func(context.Context, []ids.FileKey) (*s
 // referenceLookups holds the lookups of one request, so that they can start before their results are needed.
 type referenceLookups struct {
 	batcher *referenceBatcher
-	mutex   sync.Mutex
-	started map[ids.FileKey]referenceLookup
+	// isThrottled charges the search to the tenant's rate.
+	isThrottled bool
+	mutex       sync.Mutex
+	started     map[ids.FileKey]referenceLookup
 }
 
 type referenceLookup struct {

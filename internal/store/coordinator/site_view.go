@@ -65,3 +65,5 @@ func (v *siteView) callReachableNodes(ctx context.Context, method transport.Meth
 	maps.Copy(replies, waitForRelayed())
 	return replies
 }
+
+func (v *siteView) countNodes() int { return len(v.options.SiteMap.GetMap().GetNodes()) }

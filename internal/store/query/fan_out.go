@@ -11,6 +11,8 @@ import (
 // A page of a list or of the feed calls every shard. Those calls queue with the signers' on the leaders.
 const (
 	callCost = 2 * admission.RowCost
+	// maxSurveyRowCount bounds the rows that a node reads for one survey, which is not paced.
+	maxSurveyRowCount = 400
 	// maxPageHoldTime is how long a page counts as in progress. It takes longer if it waits for an election or a failover.
 	maxPageHoldTime = 250 * time.Millisecond
 	// maxCallHoldTime spreads the calls of the admitted pages. A call takes longer if it waits for the peer site, or is a watch.
@@ -18,13 +20,13 @@ const (
 )
 
 // startFanOut waits for the tenant's turn to read up to rowLimit rows from all shards. endFanOut takes the number that was read.
-func (s *Service) startFanOut(ctx context.Context, tenant ids.Tenant, rowLimit int) (endFanOut func(rowCount int), err error) {
+func (s *Service) startFanOut(ctx context.Context, tenant ids.Tenant, rowLimit, surveyCount int) (endFanOut func(rowCount int), err error) {
 	controller, account := s.options.Admission, admission.Account{Tenant: tenant, Class: admission.ClassBulk}
-	cost := int64(rowLimit*admission.RowCost + s.options.ShardCount*callCost)
+	cost := int64(rowLimit*admission.RowCost) + int64(surveyCount)*admission.ComputeSurveyCost(s.options.CountNodes(), s.options.ShardCount)
 	if err := controller.Throttle.AdmitCost(ctx, account, cost); err != nil {
 		return nil, err
 	}
-	permit, err := controller.Pages.AcquirePermit(ctx, account, cost)
+	permit, err := controller.Pages.AcquirePermit(ctx, account, int64(rowLimit*admission.RowCost+s.options.ShardCount*callCost))
 	if err != nil {
 		controller.Throttle.SettlePage(tenant, cost, 0)
 		return nil, err
@@ -43,4 +45,9 @@ func (s *Service) startFanOutCall(ctx context.Context, tenant ids.Tenant) (endCa
 		return nil, err
 	}
 	return permit.ReleaseWithin(maxCallHoldTime), nil
+}
+
+// canSurvey reports whether a page that reads up to shardLimit rows per shard may start with a survey.
+func (s *Service) canSurvey(shardLimit uint32) bool {
+	return s.options.Shards.CanSurvey() && int(shardLimit)*s.options.ShardCount <= maxSurveyRowCount*s.options.CountNodes()
 }

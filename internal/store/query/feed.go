@@ -79,7 +79,7 @@ func (s *Service) runFeedRead(ctx context.Context, shared *sharedFeedRead) (stor
 	if err := s.options.CheckServing(); err != nil {
 		return storeapi.FeedPage{}, err
 	}
-	endFanOut, err := s.startFanOut(ctx, key.tenant, key.limit)
+	endFanOut, err := s.startFanOut(ctx, key.tenant, key.limit, 1)
 	if err != nil {
 		return storeapi.FeedPage{}, err
 	}
@@ -137,32 +137,54 @@ func (r *feedRead) startRead(ctx context.Context, id ids.Shard) {
 		return
 	}
 	callTime := time.Now()
-	isLossCertain := callTime.Sub(r.startTime) >= shard.CursorDoubtTime
-	r.options.Shards.StartCall(id, &shard.Call{FeedRequest: r.newRequest(id, r.mode, r.limit)}, shardhost.OperationTimeout, func(reply *shard.Reply, err error) {
+	r.options.Shards.StartCall(id, &shard.Call{FeedRequest: r.newRequest(id, r.mode, r.limit)}, shardhost.OperationTimeout, func(reply *shard.Reply, _ error) {
 		endCall()
-		switch page := reply.GetFeedPage(); {
-		case len(reply.GetResults()) > 0 && reply.Results[0].Problem != nil:
-			r.results <- feedResult{shard: id, err: reply.Results[0].GetError()}
-			return
-		case err != nil || page == nil:
-		case page.IsCursorLost && !isLossCertain:
-			r.isCursorInDoubt.Store(true)
-		case page.IsBlocked && len(page.Events) == 0 && !r.isLongPoll && callTime.Sub(r.startTime) < blockedShardTimeout:
-		default:
-			r.results <- feedResult{shard: id, page: page, callTime: callTime}
-			return
-		}
-		time.AfterFunc(feedRetryDelay, func() { r.results <- feedResult{shard: id, callTime: callTime} })
+		r.handleReply(id, callTime, reply)
 	})
+}
+
+// startAllReads calls only those shards by themselves that a survey omits.
+func (r *feedRead) startAllReads(ctx context.Context) {
+	replies, callTime := make([]*shard.Reply, len(r.pages)), time.Now()
+	if r.mode == shard.FeedMode_FEED_MODE_READ && r.canSurvey(r.limit) {
+		calls := make([]*shard.Call, len(r.pages))
+		for id := range calls {
+			calls[id] = &shard.Call{FeedRequest: r.newRequest(ids.Shard(id), r.mode, r.limit)}
+		}
+		replies = r.options.Shards.SurveyShards(ctx, calls)
+	}
+	for id, reply := range replies {
+		if reply == nil {
+			r.startRead(ctx, ids.Shard(id))
+		} else {
+			r.handleReply(ids.Shard(id), callTime, reply)
+		}
+	}
+}
+
+// handleReply takes a nil reply for a call that has failed.
+func (r *feedRead) handleReply(id ids.Shard, callTime time.Time, reply *shard.Reply) {
+	isLossCertain := callTime.Sub(r.startTime) >= shard.CursorDoubtTime
+	switch page := reply.GetFeedPage(); {
+	case len(reply.GetResults()) > 0 && reply.Results[0].Problem != nil:
+		r.results <- feedResult{shard: id, err: reply.Results[0].GetError()}
+		return
+	case page == nil:
+	case page.IsCursorLost && !isLossCertain:
+		r.isCursorInDoubt.Store(true)
+	case page.IsBlocked && len(page.Events) == 0 && !r.isLongPoll && callTime.Sub(r.startTime) < blockedShardTimeout:
+	default:
+		r.results <- feedResult{shard: id, page: page, callTime: callTime}
+		return
+	}
+	time.AfterFunc(feedRetryDelay, func() { r.results <- feedResult{shard: id, callTime: callTime} })
 }
 
 // readAllShards does not let an unavailable shard hold up the events of the others. It fails if that
 // shard may have the only events, because an empty page would hide the outage.
 func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error) {
 	r.eventReadTime = time.Now()
-	for id := range r.pages {
-		r.startRead(ctx, ids.Shard(id))
-	}
+	r.startAllReads(ctx)
 	timer := time.NewTimer(shardhost.OperationTimeout)
 	defer timer.Stop()
 	for missingCount := len(r.pages); missingCount > 0; {

@@ -77,6 +77,8 @@ func New(ctx context.Context, options Options) *Host {
 	options.Transport.Handle(methodCall, transport.ScopeCluster, h.handleRequest)
 	options.Transport.Handle(methodRelay, transport.ScopeCluster, h.handleRelay)
 	options.Transport.Handle(methodCallForPeer, transport.ScopeSite, h.handleCallForPeer)
+	options.Transport.Handle(methodSurveyNode, transport.ScopeSite, h.handleNodeSurvey)
+	options.Transport.Handle(methodSurveySite, transport.ScopeCluster, h.handleSiteSurvey)
 	go options.Recovery.Declaration.runValidator(ctx, h.listSiteNodes, h.NotifyChange)
 	var wasPeerGone atomic.Bool
 	options.Liveness.Subscribe(func() {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -33,16 +34,16 @@ func (h *Host) OpenIndexSnapshots(ctx context.Context, start, end []byte) (snaps
 			snapshots = append(snapshots, IndexSnapshot{hosted.openSnapshot(), hosted.shard, state})
 		}
 	}
-	h.visitLeaders(ctx, openSnapshot)
+	h.visitLeaders(ctx, (*multiraft.Group).ConfirmLeadership, openSnapshot)
 	mutex.Lock()
 	defer mutex.Unlock()
 	hasReturned = true
 	return snapshots
 }
 
-// visitLeaders calls visit on the group's goroutine of each replica that confirms its leadership. It returns after the
+// visitLeaders calls visit on the group's goroutine of each leader that confirm accepts. It returns after the
 // last call, or when ctx ends, after which calls may still follow.
-func (h *Host) visitLeaders(ctx context.Context, visit func(*hostedReplica)) {
+func (h *Host) visitLeaders(ctx context.Context, confirm func(*multiraft.Group, func(isConfirmed bool)), visit func(*hostedReplica)) {
 	replicas, pendingCount := h.listReplicas(), 0
 	finished := make(chan struct{}, len(replicas))
 	for _, hosted := range replicas {
@@ -52,7 +53,7 @@ func (h *Host) visitLeaders(ctx context.Context, visit func(*hostedReplica)) {
 			}
 			finished <- struct{}{}
 		}
-		if hosted.group.GetLeader() == h.router.self && hosted.group.Do(func() { hosted.group.ConfirmLeadership(onConfirmation) }) {
+		if hosted.group.GetLeader() == h.router.self && hosted.group.Do(func() { confirm(hosted.group, onConfirmation) }) {
 			pendingCount++
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -30,16 +31,17 @@ func (s *referenceIndexState) issueToken() uint64 {
 	return s.token.Load()
 }
 
-// referenceIndex is that of a replica which was the only leader at a time when it had token.
+// referenceIndex is that of a replica which led at a time when it had token.
 type referenceIndex struct {
 	hosted *hostedReplica
 	token  uint64
+	claim  *multiraft.TermReport
 }
 
-// FindReferences reports for each key whether an envelope of the returned shards lists it. These are shards that
-// this node has led during the call. It reads them with one iterator, on the caller's goroutine.
-func (h *Host) FindReferences(ctx context.Context, keys []ids.FileKey) (isReferenced []bool, shards []uint32, err error) {
-	indexes := h.collectReferenceIndexes(ctx)
+// FindReferences reports for each key whether an envelope of the claimed shards lists it. With isSurveyed the caller must confirm
+// the claims; otherwise this node has led those shards during the call. It reads them with one iterator, on the caller's goroutine.
+func (h *Host) FindReferences(ctx context.Context, keys []ids.FileKey, isSurveyed bool) (isReferenced []bool, claims []*multiraft.TermReport, err error) {
+	indexes := h.collectReferenceIndexes(ctx, isSurveyed)
 	iterator, err := h.options.DB.NewIter(nil)
 	if err != nil {
 		return nil, nil, err
@@ -48,26 +50,31 @@ func (h *Host) FindReferences(ctx context.Context, keys []ids.FileKey) (isRefere
 	for _, index := range indexes {
 		// A replica with another token may have been deleted or reseeded before the iterator was created.
 		if index.hosted.references.token.Load() == index.token {
-			prefixes, shards = append(prefixes, index.hosted.prefix), append(shards, uint32(index.hosted.shard))
+			prefixes, claims = append(prefixes, index.hosted.prefix), append(claims, index.claim)
 		}
 	}
 	isReferenced, err = seekReferences(iterator, prefixes, keys)
-	return isReferenced, shards, errors.Join(err, iterator.Close())
+	return isReferenced, claims, errors.Join(err, iterator.Close())
 }
 
-// collectReferenceIndexes confirms the leadership of each leader, and omits those that outlast ctx.
-func (h *Host) collectReferenceIndexes(ctx context.Context) []referenceIndex {
+// collectReferenceIndexes omits the leaders that outlast ctx.
+func (h *Host) collectReferenceIndexes(ctx context.Context, isSurveyed bool) []referenceIndex {
 	var mutex sync.Mutex
 	var indexes []referenceIndex
-	h.visitLeaders(ctx, func(hosted *hostedReplica) {
-		if !hosted.replica.HasAllReferences() || hosted.replica.MayHaveForgottenReferences() {
+	confirm := (*multiraft.Group).ConfirmLeadership
+	if isSurveyed {
+		confirm = func(_ *multiraft.Group, done func(bool)) { done(true) }
+	}
+	h.visitLeaders(ctx, confirm, func(hosted *hostedReplica) {
+		claim := hosted.group.ClaimLeadership()
+		if claim == nil || !hosted.replica.HasAllReferences() || hosted.replica.MayHaveForgottenReferences() {
 			return
 		}
 		start, end := shard.GetReferenceIndexRange()
 		hosted.prepareRead(slices.Concat(hosted.prefix, start), slices.Concat(hosted.prefix, end))
 		mutex.Lock()
 		defer mutex.Unlock()
-		indexes = append(indexes, referenceIndex{hosted, hosted.references.issueToken()})
+		indexes = append(indexes, referenceIndex{hosted, hosted.references.issueToken(), claim})
 	})
 	mutex.Lock()
 	defer mutex.Unlock()
