@@ -5,6 +5,7 @@ package shardhost
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,9 @@ type Host struct {
 	ctx      context.Context
 	// openWriteCount is the number of calls with a write that serveCall has not answered.
 	openWriteCount atomic.Int64
+	// closeMutex guards isClosed, and is held for reading while FindReferences uses the DB.
+	closeMutex sync.RWMutex
+	isClosed   bool
 }
 
 // verdictRenewalTimeout is how long after a fence the site may take to find that its peer answers.
@@ -90,6 +94,13 @@ func New(ctx context.Context, options Options) *Host {
 		h.NotifyChange()
 	})
 	return h
+}
+
+// Close must precede the close of the DB.
+func (h *Host) Close() {
+	h.closeMutex.Lock()
+	defer h.closeMutex.Unlock()
+	h.isClosed = true
 }
 
 // NewStateMachine returns the state machine of a shard's group.

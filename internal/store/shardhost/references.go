@@ -42,6 +42,11 @@ type referenceIndex struct {
 // the claims; otherwise this node has led those shards during the call. It reads them with one iterator, on the caller's goroutine.
 func (h *Host) FindReferences(ctx context.Context, keys []ids.FileKey, isSurveyed bool) (isReferenced []bool, claims []*multiraft.TermReport, err error) {
 	indexes := h.collectReferenceIndexes(ctx, isSurveyed)
+	h.closeMutex.RLock()
+	defer h.closeMutex.RUnlock()
+	if h.isClosed {
+		return nil, nil, multiraft.ErrStopped
+	}
 	iterator, err := h.options.DB.NewIter(nil)
 	if err != nil {
 		return nil, nil, err
