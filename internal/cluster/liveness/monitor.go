@@ -40,6 +40,8 @@ const (
 	siteHeartbeatSize = transport.LargePayloadSize
 	// reportTicks is the least interval between two probes that reports of one node cause.
 	reportTicks = 2
+	// maxRepeatedReportCount nodes per reportTicks can be reported again. In an overloaded cluster the calls to all nodes are slow.
+	maxRepeatedReportCount = 4
 	// minOutageLength is the least silence that causes a reset. A younger connection was made after it, and has live calls.
 	minOutageLength = 500 * time.Millisecond
 )
@@ -190,15 +192,25 @@ func (m *Monitor) advanceTick() {
 	m.updateDetector(func(d *detector) {
 		clockTick := getClockTick(m.readTickClock().Round(tickInterval))
 		if clockTick/reportTicks != d.lastClockTick/reportTicks {
-			for _, state := range m.getStates() {
-				state.isReported.Store(false)
-			}
+			m.expireReports()
 		}
 		m.scheduledTick = 0
 		m.copyOwnVerdicts(d)
 		d.peer.recordTraffic(m.options.Transport.TakePeerTraffic())
 		d.advanceTick(clockTick)
 	})
+}
+
+// expireReports relies on the random order of a map, so that no node is passed over for long.
+func (m *Monitor) expireReports() {
+	expiredCount := 0
+	for _, state := range m.getStates() {
+		if state.isDown.Load() {
+			state.isReported.Store(false)
+		} else if expiredCount < maxRepeatedReportCount && state.isReported.Swap(false) {
+			expiredCount++
+		}
+	}
 }
 
 // readTickClock returns the wall clock as if it had not been set since the start.
