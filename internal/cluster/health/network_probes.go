@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +35,8 @@ const (
 	probeBlockSize = 192 << 10
 	// maxObservationCount bounds the probes of a node when its whole site becomes suspicious at once.
 	maxObservationCount = 4
+	// busyMachinePeriod is how long an observer that has found its machine too busy for a verdict answers without probes.
+	busyMachinePeriod = 2 * time.Second
 )
 
 // probeBlock is read-only. TLS keeps a link from compressing it.
@@ -41,16 +44,25 @@ var probeBlock [probeBlockSize]byte
 
 func (e *environment) serveObservations(readCPUTimes func() pacing.CPUTimes) {
 	e.Transport.Handle(methodEcho, transport.ScopeSite, func(request *transport.Request) { request.Reply(request.Payload) })
+	var busyEndTime atomic.Int64
 	running := semaphore.NewWeighted(maxObservationCount)
 	e.Transport.Handle(methodObserve, transport.ScopeSite, func(request *transport.Request) {
+		isDegraded := len(request.Payload) > 0
+		if !isDegraded && int64(clock.ReadClock()) < busyEndTime.Load() {
+			request.Answer(json.Marshal(observation{Latencies: "not measured, because the observer's machine is busy"}))
+			return
+		}
 		if !running.TryAcquire(1) {
 			request.Fail(fmt.Errorf("the node already observes %d nodes", maxObservationCount))
 			return
 		}
-		isDegraded := len(request.Payload) > 0
 		e.startTask(func(ctx context.Context) {
 			defer running.Release(1)
+			startTimes := readCPUTimes()
 			request.Answer(e.observeNode(ctx, request.From, isDegraded, readCPUTimes))
+			if getIdleShare(startTimes, readCPUTimes()) < minIdleShare {
+				busyEndTime.Store(int64(clock.ReadClock() + busyMachinePeriod))
+			}
 		})
 	})
 }
