@@ -54,7 +54,8 @@ func (p *diskProber) measureSync(ctx context.Context) (time.Duration, error) {
 }
 
 // examineDisk stops after the first round that agrees with current.
-func (p *diskProber) examineDisk(ctx context.Context, current nodehealth.Reason) (reason nodehealth.Reason) {
+func (p *diskProber) examineDisk(ctx context.Context, request examination) (reason nodehealth.Reason) {
+	current := request.Reason
 	var rounds comparisons
 	for range diskRoundCount {
 		round, isCompared := p.runDiskRound(ctx)

@@ -47,9 +47,14 @@ func (e *environment) serveObservations(readCPUTimes func() pacing.CPUTimes) {
 	var busyEndTime atomic.Int64
 	running := semaphore.NewWeighted(maxObservationCount)
 	e.Transport.Handle(methodObserve, transport.ScopeSite, func(request *transport.Request) {
-		isDegraded := len(request.Payload) > 0
-		if !isDegraded && int64(clock.ReadClock()) < busyEndTime.Load() {
-			request.Answer(json.Marshal(observation{Latencies: "not measured, because the observer's machine is busy"}))
+		var requested examination
+		if err := json.Unmarshal(request.Payload, &requested); err != nil {
+			request.Fail(fmt.Errorf("decode the request for an examination: %w", err))
+			return
+		}
+		isDegraded := requested.Reason != ""
+		if !isDegraded && int64(clock.ReadClock()) < busyEndTime.Load() || requested.isExplainedBy(e.Nodes.GetMedianCallLatency(request.From)) {
+			request.Answer(json.Marshal(observation{Latencies: "not measured, because the observer is as busy"}))
 			return
 		}
 		if !running.TryAcquire(1) {

@@ -41,8 +41,8 @@ const (
 type slownessCheck struct {
 	// takeLatency returns the mean latency since its last call. timerDelay is the time by which that call is late.
 	takeLatency func(timerDelay time.Duration) time.Duration
-	// examineSelf returns the reason that follows current. Both are "" for a healthy node.
-	examineSelf func(ctx context.Context, current nodehealth.Reason) nodehealth.Reason
+	// examineSelf returns the reason that follows request.Reason. Both are "" for a healthy node.
+	examineSelf func(ctx context.Context, request examination) nodehealth.Reason
 }
 
 // SpeedOptions are the measurements of this node's machine.
@@ -74,11 +74,15 @@ func (m *Monitor) runSlownessCheck(ctx context.Context, check slownessCheck) {
 	examinations := rate.NewLimiter(rate.Every(examinationInterval), examinationBurst)
 	for startTime := time.Now(); clock.Sleep(ctx, sampleInterval) == nil; startTime = time.Now() {
 		latency := check.takeLatency(time.Since(startTime) - sampleInterval)
+		var request examination
+		if latency > getSuspicionLimit(latencies.usualLatency) {
+			request.Latency = latency
+		}
 		if !latencies.recordSample(latency) || !m.shared.canBeExamined() || !examinations.Allow() && latency <= escalationFactor*examinedLatency {
 			continue
 		}
 		examinedLatency = latency
-		if reason := check.examineSelf(ctx, ""); reason != "" {
+		if reason := check.examineSelf(ctx, request); reason != "" {
 			m.holdSlowVote(ctx, check, reason, slowVoteFactor*backoff.startVote(clock.ReadClock()))
 			backoff.endVote(clock.ReadClock())
 		}
@@ -88,7 +92,7 @@ func (m *Monitor) runSlownessCheck(ctx context.Context, check slownessCheck) {
 func (m *Monitor) holdSlowVote(ctx context.Context, check slownessCheck, reason nodehealth.Reason, minDuration time.Duration) {
 	withdraw := m.votes.castVote(reason)
 	defer withdraw()
-	for delay := minDuration; clock.Sleep(ctx, delay) == nil && m.shared.canBeExamined() && check.examineSelf(ctx, reason) != ""; {
+	for delay := minDuration; clock.Sleep(ctx, delay) == nil && m.shared.canBeExamined() && check.examineSelf(ctx, examination{Reason: reason}) != ""; {
 		delay = recheckInterval
 	}
 }
@@ -109,10 +113,12 @@ func (e *environment) callNeighbors(ctx context.Context, count int, timeout time
 	return slices.Collect(maps.Values(e.Transport.CallEach(ctx, e.selectNeighbors(count, e.self), e.Liveness.IsUp, method, payload)))
 }
 
-func (e *environment) examineNetwork(ctx context.Context, current nodehealth.Reason) nodehealth.Reason {
+func (e *environment) examineNetwork(ctx context.Context, request examination) nodehealth.Reason {
+	current := request.Reason
+	payload, _ := json.Marshal(request) // A string and an integer cannot fail.
 	var observations []observation
 	getCoreCount := startCPUMeter()
-	for _, reply := range e.callNeighbors(ctx, observerCount, examinationTimeout, methodObserve, []byte(current)) {
+	for _, reply := range e.callNeighbors(ctx, observerCount, examinationTimeout, methodObserve, payload) {
 		if decoded := new(observation); json.Unmarshal(reply, decoded) == nil {
 			observations = append(observations, *decoded)
 		}

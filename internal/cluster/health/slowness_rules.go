@@ -89,6 +89,19 @@ func (r networkRounds) findFault(isDegraded bool, idleShare float64) nodehealth.
 	}
 }
 
+// examination is the request to an observer.
+type examination struct {
+	// Reason is the suspect's current one, or "".
+	Reason nodehealth.Reason `json:"reason,omitempty"`
+	// Latency has made the suspect ask. It is 0 for a routine examination and for a degraded node.
+	Latency time.Duration `json:"latency_ns,omitempty"`
+}
+
+// isExplainedBy reports whether the suspect's latency is usual in its site, as it is after a rise of the load.
+func (e examination) isExplainedBy(observerLatency time.Duration) bool {
+	return e.Latency != 0 && observerLatency != 0 && e.Latency <= getSuspicionLimit(observerLatency)
+}
+
 // observation is the reply of an observer.
 type observation struct {
 	Reason nodehealth.Reason `json:"reason,omitempty"`
@@ -129,8 +142,12 @@ type suspicion struct {
 	highSampleCount int
 }
 
+func getSuspicionLimit(usualLatency time.Duration) time.Duration {
+	return 2*usualLatency + minSuspiciousLatency
+}
+
 func (s *suspicion) recordSample(latency time.Duration) (isSuspicious bool) {
-	limit := 2*s.usualLatency + minSuspiciousLatency
+	limit := getSuspicionLimit(s.usualLatency)
 	s.usualLatency += (min(latency, limit) - s.usualLatency) / usualLatencyDivisor
 	if latency > minSuspiciousLatency {
 		s.highSampleCount++

@@ -54,6 +54,7 @@ type NodeHealth struct {
 	lateWrites    lateWriteTable
 	latePartners  latePartnerTable
 	callLatencies clock.DurationMean
+	callees       calleeLatencies
 	readLoads     sync.Map // ids.NodeID to *atomic.Int64
 }
 
@@ -105,7 +106,14 @@ func (h *NodeHealth) GetReadLoad(node ids.NodeID) *atomic.Int64 {
 func (h *NodeHealth) RecordCall(node ids.NodeID, latency time.Duration) {
 	if node != h.self && node.GetSite() == h.self.GetSite() && !h.IsDegraded(node) {
 		h.callLatencies.AddDuration(latency)
+		h.callees.addCall(clock.ReadClock(), node, latency)
 	}
+}
+
+// GetMedianCallLatency returns the recent latency of the calls to the median healthy node of this site other than
+// excluded, or 0 if this node has called too few.
+func (h *NodeHealth) GetMedianCallLatency(excluded ids.NodeID) time.Duration {
+	return h.callees.getMedian(clock.ReadClock(), excluded)
 }
 
 // TakeCallLatency returns the mean latency of the calls to the healthy nodes of this site since its last call.
