@@ -12,9 +12,6 @@ func (f *diskFile) statOwnPath() (fileStatus, error) {
 	return f.disk.statPath(f.path)
 }
 
-// maxFolioSize is the largest unit of the page cache. The kernel skips a folio that a range covers only partly.
-const maxFolioSize = 2 << 20
-
 // evictCachedPages makes later reads come from the disk. After a failed sync, Linux keeps pages that
 // never reached the disk in the cache and marks them clean. A length of 0 extends to the end of the file.
 func (f *diskFile) evictCachedPages(offset, length int64) error {

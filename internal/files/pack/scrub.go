@@ -58,11 +58,13 @@ type scrubber struct {
 	sweptLengths map[packID]int64
 	// rescanCounts holds the number of checks that each pack with flagHasUnreadRange has had.
 	rescanCounts map[packID]uint
+	// evictedFolios belongs to one call of verifyNextFiles, whose small files would otherwise evict each other's pages.
+	evictedFolios folioSet
 }
 
 func newScrubber(store *Store, guard ScrubGuard) *scrubber {
 	return &scrubber{
-		Store: store, guard: guard, passStartTime: time.Now(),
+		Store: store, guard: guard, passStartTime: time.Now(), evictedFolios: folioSet{},
 		unsweptLengths: map[packID]int64{}, sweptLengths: map[packID]int64{}, rescanCounts: map[packID]uint{},
 	}
 }
@@ -114,6 +116,7 @@ func (s *scrubber) verifyNextFiles() (delay time.Duration, err error) {
 	if err != nil {
 		return packCheckInterval, err
 	}
+	s.evictedFolios = folioSet{}
 	isLastPage, byteCount := len(files) < pageSize, int64(0)
 	for ; len(files) > 0 && byteCount < scrubStepBytes; files = files[1:] {
 		err = errors.Join(err, s.scrubFile(files[0].key))
@@ -130,7 +133,15 @@ func (s *scrubber) verifyNextFiles() (delay time.Duration, err error) {
 
 // scrubFile returns an error only if the state of the copy remains unknown.
 func (s *scrubber) scrubFile(key ids.FileKey) error {
-	err := s.guard(key, func() error { return s.VerifyHash(key) })
+	err := s.guard(key, func() error {
+		_, err := s.readCopy(key, func(e entry) error {
+			if s.evictedFolios.addCopy(e) {
+				return s.verifyHash(key, e)
+			}
+			return s.compareHash(key, e)
+		})
+		return err
+	})
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrNotFound) {
 		return nil
 	}
@@ -147,6 +158,10 @@ func (s *Store) verifyHash(key ids.FileKey, e entry) error {
 	if err := s.files.evictCopyPages(key, e); err != nil {
 		return err
 	}
+	return s.compareHash(key, e)
+}
+
+func (s *Store) compareHash(key ids.FileKey, e entry) error {
 	hasher := sha256.New()
 	for chunkIndex := range GetChunkCount(e.size) {
 		if err := s.readChunkRecord(key, e, chunkIndex, func(chunk iobuffer.Shared) { hasher.Write(chunk.Data) }); err != nil {
