@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
 
-// arenaSize is the least allocation for the bytes of rows.
+// The allocations for the bytes of rows double up to arenaSize, because most sets of a large cluster hold one command.
 const arenaSize = 16 << 10
 
 // kindInsert marks a write of InsertKey. The DB sees it as an ordinary one.
@@ -38,7 +38,7 @@ type writeSet struct {
 // addBatch copies the writes of an encoded pebble.Batch.
 func (s *writeSet) addBatch(encoded []byte) error {
 	if len(encoded) > cap(s.arena)-len(s.arena) {
-		s.arena = make([]byte, 0, max(len(encoded), arenaSize))
+		s.arena = make([]byte, 0, max(len(encoded), min(s.byteCount, arenaSize)))
 	}
 	s.arena = append(s.arena, encoded...)
 	s.byteCount += len(encoded)
