@@ -30,3 +30,12 @@ The probe is now sent only if the follower's last append is 50 ms old. A later a
 | Rank the followers by heartbeats | They do not show a slow disk. |
 | A deferred append takes the current digest | `TestCandidateThatDiffersFromAConfirmedStateNeverServes` needs an append without it, and the heartbeat in the same write has it anyway. |
 | A deferred append keeps its commit index | Standbys then applied one tick later, with the heartbeat that makes them quiescent. `TestTwoOfFiveVotersRestartWithoutAColdStart` failed. |
+
+## Cost in latency
+
+Waiting for two chosen followers could be slower than waiting for any two of four. On 2 x 10 VMs at 750 actions/s of 400 KB, `69a5631c` was compared with
+`minImmediateAppendCount = 4`, which sends every append at once. The mean of the stage `commit` was 11.9 ms against 12.1 for views in the first pair of runs, where its p99 was 42 against 57.
+In later runs, over all writes, it was 10.2 and 9.1 against 7.8. So the cost is at most 2 ms, and within the noise of so few runs.
+One node received 42,000 Raft frames per run instead of 66,000, but so did it with the variant: there a deferred append saves only a write and a sync.
+
+In virtual time, a follower that falls silent delays one request by 5 ms (`TestSilentFollowerDelaysARequestOnlyUntilTheHedge`).

@@ -12,7 +12,7 @@ There was no leak. These are the counts of `serafin dev` after 15 s at 100 tasks
 | 8 | 1,494 | 1,522 | 167 | 128 | 128 | 286 | 23 |
 | 12 | 1,201 | 1,425 | 342 | 181 | 25 | 98 | 12 |
 
-Up to 10 nodes per site connect in advance. Larger sites dial on demand and close no idle connection, so each of 12 channels can grow to a full mesh as faults
+Up to 10 nodes per site connected in advance. Larger sites dialed on demand, as they still do for most channels, and close no idle connection, so each of 12 channels can grow to a full mesh as faults
 move leaders and partners. At 40 nodes per site one mesh takes 6,400 descriptors in the proxy, but only 80 in each node.
 
 **Fix.** If the maximum exceeds half of the limit, the gateways are divided among child processes, each within the limit at its maximum.
