@@ -39,7 +39,9 @@ func TestUploadIsSentFiveTimesFromAReplicaAndSixFromAnotherNode(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		countCopies := func() (count float64) {
 			for _, node := range s.File.Nodes {
-				count += readNodeMetric(t, s, node, `serafin_rpc_received_bytes_total{method="TransferStream"`) / forwardedFileSize
+				for _, method := range []string{"TransferStream", "TransferSingleSegment"} {
+					count += readNodeMetric(t, s, node, `serafin_rpc_received_bytes_total{method="`+method+`"`) / forwardedFileSize
+				}
 			}
 			return count
 		}
