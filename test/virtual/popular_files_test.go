@@ -3,6 +3,7 @@ package virtual
 import (
 	"net/http"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -12,6 +13,33 @@ import (
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
+
+func TestPopularFileIsRarelyTransferredInsideTheSite(t *testing.T) {
+	const nodeCount, downloadCount = 4, 50
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		downloadNewFile := func(countPerNode int) {
+			file := history.NewFile(scenario.SmallFileSize)
+			s.WaitForSuccess("a", s.NewUpload(file))
+			for index := range nodeCount * countPerNode {
+				s.WaitForSuccess("a"+strconv.Itoa(1+index%nodeCount), s.NewDownload(file))
+			}
+		}
+		countReadMessages := func() (count int) {
+			for _, node := range s.File.Nodes[:nodeCount] {
+				count += int(readNodeMetric(t, s, node, `serafin_rpc_received_messages_total{method="BlobRead"`))
+			}
+			return count
+		}
+		for range 64 {
+			downloadNewFile(1) // A node exports the metric from its first message on.
+		}
+		earlierCount := countReadMessages()
+		downloadNewFile(downloadCount)
+		// Without the cache, each download at the node that is no replica takes two messages.
+		require.Less(t, countReadMessages()-earlierCount, downloadCount)
+		s.CheckHistory()
+	}, withOneShard, scenario.WithoutCleanup, func(options *testcluster.Options) { options.NodesPerSite = nodeCount })
+}
 
 func TestPopularFileIsNotFoundOnceItIsCollected(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
