@@ -1,78 +1,62 @@
 # Sending only the bytes that a signature adds
 
-This feature is [removed](removed-features.md). The last commit with that code is 423ab7f.
-
 ## Problem
 
-A signed PDF starts with its previous version, yet every version crossed the client's connection and the link whole: 1.0 link bytes
-per file byte, of which about 0.4 are new in the workload `signed` and 0.13 in `bulk`.
+A signed PDF starts with its previous version, yet every version crossed the link whole. The roofline is the share of new bytes: 0.376 in the
+workload `signed` (516 of 1,374 KiB per envelope), and 0.119 in `bulk`. An [earlier design](derived-files.md) also stored files as deltas, and was removed. This one changes only what crosses.
 
-## Design
+## Live
 
-| Question | Choice | Rejected |
+| Question | Choice | Rejected, without building it |
 | --- | --- | --- |
-| Who joins a derived base and decides the form on disk | The one node per site that verifies the hash. It holds up to 1 MiB of appended bytes, because a multipart body has no part lengths. | Each replica: three reads of the base's appended bytes, and replicas that disagree. Sending the joined bytes over the link: the third signature would cost three. |
-| The base's SHA-256 state | The verifying node sends it to one replica, which caches it and otherwise hashes its copy. A state proves itself, since finishing it gives the base's hash. | In the packs: a format change, and old files would need the other path anyway. |
-| Candidates for a whole file | The envelope's files, from the shard leader's memory without a lease or a wait for finality, filtered by a fingerprint of the first 4 KiB | A record read, which can wait for the link. A directory by fingerprint: it is empty after a restart, and a bulk send gives one entry 100,000 files. |
-| The cost of that search, two round trips inside the site | A wait of at most 20 ms, and none after 16 consecutive misses of a tenant. The search still runs, so one match turns the wait on again. | Streaming at once and aborting on a match: on a fast network the bytes have left by then. |
-| The bytes of a matched prefix | Spooled until the upload ends, so a missing or corrupt base falls back to the whole file | Dropping them at the match, which turns a damaged base into a 503 for a client that has sent everything. |
-| A repeat whose base is gone | The stored file is compared with the base's hash and the body | Accepting it unread, which would answer 200 to an unknown base or wrong bytes. |
-| Catch-up | The form on disk. A batch drains its missing bases at the backlog's pace after it has released its claims. | Fetching bases at live priority, which bypasses the pacer. Draining them under the claims, where two batches can wait for each other. |
+| Candidates | The envelope's files, from the local leader's memory, without a lease | A directory by the first 4 KiB: a message per upload, and empty after a restart or the days between two signatures. |
+| Recognizing a prefix | The upload's own SHA-256 keeps a copy of its state every 32 KiB. A candidate then costs at most 32 KiB of hashing, whenever the list arrives. | Waiting for the list before hashing delays the local copies by a round trip. A second hash costs 256 µs per file. |
+| The wait for the list | Only the crossing waits, at most 50 ms. The local commits have started by then. | Streaming at once and aborting on a match: on a fast network the bytes have left. |
+| `random`, where nothing matches | After 16 misses of a tenant on a node, one file in 64 is searched. The others take the old path, without a message. | Deciding by `%PDF`: a PDF that is rewritten at each signature has it too. |
+| The peer's read of the base | It starts when the stream opens. That is once the list and an eighth of the longest candidate have arrived. A wrong guess aborts the stream, and wastes at most eight times the received bytes inside the peer site. | A lookup by the peer itself, which ends no sooner. |
+| Memory | At most 1 MiB and a segment are held. If a longer file turns out to have no base, it is pushed from the local copies. | A spool on disk for a rare case |
+| A missing or damaged base | The write fails, and the existing resend pushes the whole file. The leader does not list files that the peer may be owed. | Fetching the base there, which the step's push would repeat. |
 
-Catch-up therefore sends the joined bytes of all signatures since the last whole version, not only the newest.
+A body that arrives before the list, as 400 KB do on a fast network, gets no overlap: the list and the peer's read are then in series before the gate.
+Extensions have their own statistics for hedges, and none for the estimate of the link's rate. Otherwise every whole file on a slow link would look late.
 
-## Bytes
+## Catch-up and rebuild
 
-`WORKLOADS="signed bulk" DURATION=8s scripts/measure-bytes`, one run each of about 320 envelopes on a shared machine, in bytes per
-byte of the files as clients see them. "Link only" is the same program with `isStoredDerived` returning false.
-
-| Program and client | Link, `signed` | Link, `bulk` | Packs, `signed` | Packs, `bulk` |
-| --- | --- | --- | --- | --- |
-| `05315de`, whole files | 1.00 | 1.01 | 6.00 | 6.01 |
-| Link only | 0.39 | 0.13 | 6.00 | 6.01 |
-| Link and disks | 0.38 | 0.13 | 2.54 | 1.09 |
-| Link and disks, `--whole-files` | 0.44 | 0.22 | 2.83 | 1.56 |
-
-The last row includes the signatures that are uploaded with `PUT` before their action, for which no base is searched.
-
-## Round trips
-
-On 2 x 10 machines, where a round trip inside a site takes 3 to 4 ms, `12b4086` signed in 76 to 81 ms at p50 against 48 for a view.
-A second signature made five round trips in series: a pin of its base, that replica's pin of the original, the read of the stored
-form, the write, and each replica's check of the original. It now makes two:
-
-1. The hash state and the stored form, with the base's own appended bytes. With those in memory a derived base needs no pin.
-2. The write, while the writer pins and verifies the original, once per site and not once per replica. A replica pins it only if
-   its epoch is later than the writer's.
-
-With `fault slow NODE --delay 1500us` on 2 x 6 nodes of a shared machine, one run each, the stages `file_read` and `local_copies` of a signature fell from
-29.4 to 17.9 ms at p50 in `signed`. In `bulk` they stayed at 15 ms; a whole file of 60 KB took 23 ms in a later, busier run, so that setup
-does not resolve single round trips.
-
-On 2 x 40 machines a signature then took 82 ms at p50 against 51 for a view, with 4.4 ms for the first round trip, 10.2 for the second and 6.7 at the gate.
-The peer site makes both round trips too, and then a third: each replica pins and verifies the original before it answers the gate.
-
-| Change | Round trips in series, here | At the peer site |
+| Question | Choice | Rejected, without building it |
 | --- | --- | --- |
-| Neither | 2 | 3 |
-| **Prefetch.** The API node names the original to its partner, which tells the file's replicas. They check it during the write. This only fills the caches of the gate's check. | 2 | 2 |
-| **Recent bases.** A node does not read the form of a base that it has found whole and pinned within the last second, such as the document of a bulk send. | 1 | 1 |
+| The hint | The leader derives it from the envelope's steps when it drains a batch. | A field of the owed record: a stored format, and the sender searches nothing during an outage. |
+| The test | The receiver reads a chunk of the base and sends its length and CRC-32C. The source omits what matches. | The source hashing the prefix: it would need state between the chunks of a large file, and would not know whether the receiver can read the base. |
+| Order | The owed list is newest first, so a base comes after its extensions. A batch adds its missing bases and drains in rounds by depth. It holds no claim between rounds, so there is no cycle of waits. | Oldest first, which delays the envelopes that are being signed. |
+| A seeding also lists every file without an envelope | A third pass: open envelopes, all envelopes, the rest. A shard that reaches its last pass early can still pull another shard's extensions whole. | |
 
-With the same delay, 80 actions/s for 7 s, and the programs with and without both changes side by side on a busy shared machine, a signature's p50 at the gate
-fell from 4.4 and 3.6 ms to 0.1 and 0.2 in `signed`. In `bulk` it was 0.1 before and after. Whole requests varied by 20 ms and more between runs, and showed no gain.
-So the gain of recent bases is a count, not a measurement. At 180 actions/s both programs were overloaded there. A prefetch costs up to four small messages.
+A base belongs to the envelope of its extension, so open envelopes still come first. Two batches can now name one file, so a batch that has waited over a second repeats its lookup.
 
-**The goal of 10 ms above a view is missed:** the two local round trips take 15 ms. Not built:
+## Safety
 
-- Sending the appended bytes before the hash state has arrived. The gate no longer waits at p50, so an earlier file gains nothing there.
-- Sending the step before the local copies are durable. A leader would need a second message before it may append, and a rule for a failed write.
-- A connection of its own for appended bytes. Up to 32 KiB they already avoid the large files. BBR paces a rarely used connection slowly (streaming-writes.md),
-  and the simulated link has one queue, so it cannot show which effect is larger.
+No result depends on a hint. The receiving site commits only bytes whose SHA-256 it has computed, as before, and no stored file refers to another. A message names a base
+by its hash alone, and the receiver adds the tenant of the file. A client still sends every byte, so it learns nothing about files that it does not have.
+A forged CRC makes the joined file fail its hash, and the pull is repeated without the base; a test builds such a collision. A base that is present is pinned, and its grace period is not restarted.
 
-## Wrong guesses
+## Link bytes
 
-- Round trips inside a site seemed free, because they are on one machine.
-- The first version computed a missing hash state with the download path, which falls back to the peer site. An owed base would
-  have crossed the link once for its hash and again for its copy. The state now comes only from this site's copies.
-- A test required the derived form after each transfer. Under the race detector on a busy machine one transfer stored the whole
-  file, which is the intended fallback. The test now repeats with new files.
+`RATE=150 DURATION=10s scripts/measure-link-bytes`, 2 x 3 nodes, about 300 envelopes per run. All bytes on the link, per byte of the clients' files. The sizes of `signed` vary between runs.
+
+| | `signed` | `bulk` | `random` |
+| --- | --- | --- | --- |
+| Roofline | 0.376 | 0.119 | 1 |
+| `04f48ff`, live | 1.008 | 1.012 | |
+| `04f48ff`, catch-up | 1.047 | | |
+| Live | 0.387, 0.388, 0.385 | 0.130 | 1.008 |
+| Live, if the 10% of files that are uploaded first name no envelope | 0.455 | 0.212 | |
+| Live, directly after `random` by the same tenant | 0.740 | | |
+| Catch-up (second figure: 120 envelopes) | 0.396, 0.429 | 0.146, 0.159 | |
+
+An upload before its action has no envelope, so `?envelope=ID` was added. A catch-up needs no such hint.
+In virtual time, with one shard, a rebuild of seven envelopes with 6.3 MB of new bytes took 7.0 MB instead of 17.2.
+
+## What it leaves
+
+- A tenant that starts to extend its files sends up to 64 per node whole, which is the 0.740 above. By calculation, a tenant of whose signature files over 16 KiB only a fifth are extensions loses two thirds of the saving, and one with half loses none.
+- Pushes and fetches of owed files for a waiting request, and hedges, send whole files.
+- If two signers extend the same version, a catch-up may guess the first's file as the base of the second's, which then crosses whole.
+- A tenant's 16 searches after a restart, and one in 64 afterwards, do not use the [forwarded crossing](file-routing.md).

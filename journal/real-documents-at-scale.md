@@ -23,7 +23,7 @@ A file of 400 KB adds about 5 ms for the copies that leave one machine in series
 | --- | --- | --- |
 | `random`, p50 | Body 6, local copies 12, commit 8, gate 1, confirmation 38, client 4. The step starts only after the local copies; the relay has no step. A machine is busy for 2.0 cores, of which the server has 0.75; the relay's figures are 1.25 and 0.4. | [Streaming, segment sizes, direct routes, a late third copy, unpaced sockets, socket priorities](streaming-writes.md). CUBIC on all machines gave 87 / 171 against 83 / 148 and 83 / 216. |
 | `random`, p99 | The slowest 1% spend 41 to 74 ms at the gate and 17 to 25 in the body. No node has over 7% of them. | [Choice of partners and verdicts on late calls](moderately-slow-nodes.md), [both gates](late-files.md) |
-| Signatures | Two local round trips precede the step. | [Five round trips became two](appended-bytes.md) |
+| Signatures | Two local round trips precede the step. | [Five round trips became two](derived-files.md) |
 | 4 KiB at 30,000/s | The server takes 1.22 cores against the release's 1.05, and the gate 12 ms at p50. An earlier pair at `7f72898` had 141 / 278 against 96 / 326. | Nothing. [Lookups per action doubled](one-machine-cost.md), probably because the 12 KiB route and the forwarded pins are gone. Their gain was within the noise on one machine, where a round trip is free. |
 | A site's return | For 2 to 5 s the p50 is 200 to 800 ms. Single pairs of leaders wait for seconds, for a reason that is not known. | [Back-pressure](background-back-pressure.md), and the next section |
 

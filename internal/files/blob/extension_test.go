@@ -13,7 +13,9 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/domain/storeapi"
+	"serafin.example/store/internal/net/transport"
 )
 
 // newVersions returns files of the given sizes, each a prefix of the longer ones.
@@ -152,4 +154,29 @@ func TestDrainStoresTheRightBytesWhateverTheBase(t *testing.T) {
 		c.requireDurable(ids.SiteB, slices.Concat(owed, chain)...)
 		c.requireDownloads(destination, owed...)
 	}
+}
+
+func FuzzChunksWithKnownPrefix(f *testing.F) {
+	f.Add([]byte("signed"), []byte("sign"), []byte{0, 0, 0, 0, 0, 0, 0, 2, 1})
+	f.Add([]byte("sign"), []byte("signed"), []byte{knownPrefixFlag})
+	f.Fuzz(func(t *testing.T, chunk, prefix, malformed []byte) {
+		newReads := func() []*chunkRead {
+			return []*chunkRead{{prefix: newKnownPrefix(iobuffer.Shared{Data: prefix})}, {}}
+		}
+		_, _, _ = decodeReads(malformed)
+		_ = decodeChunks(malformed, newReads())
+
+		reads := newReads()
+		_, served, err := decodeReads(encodeReads(transport.ChannelBulkBacklog, reads))
+		require.NoError(t, err)
+		for _, read := range served {
+			read.answer, read.data = answer(len(chunk)), chunk
+		}
+		require.NoError(t, decodeChunks(bytes.Join(encodeChunks(served), nil), reads))
+		require.Equal(t, string(chunk), string(reads[1].data))
+		if hasPrefix := len(prefix) > 0 && bytes.HasPrefix(chunk, prefix); hasPrefix || !reads[0].prefix.isOmitted {
+			require.Equal(t, hasPrefix, reads[0].prefix.isOmitted)
+			require.Equal(t, string(chunk), string(reads[0].data))
+		}
+	})
 }
