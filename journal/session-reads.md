@@ -22,3 +22,17 @@ A session read shows only steps that `crosssite.State.IsFinal` accepts, as the f
 A default read that follows it is not older: the other site either ordered that step or must obtain a lease from this one. A forwarded read drops the session version, because default reads share its result.
 
 The history checker treats the record in a receipt as a session read. It exempts both only from the comparison with earlier answers' versions. They still raise the floor for later default reads, and may not follow a purge.
+
+## Measurements
+
+One run of `scripts/measure-reads` on an idle 32-core VM, 2 x 3 nodes, a round trip of 30 ms and a document of 400 KB; p50/p99 in ms. The CLI's times include the start of its process.
+
+| | HTTP, 5 steps | HTTP, 1,500 steps | CLI, 5 steps | CLI, 1,500 steps |
+| --- | --- | --- | --- | --- |
+| Default read | 31.5/32.0 | 33.7/36.3 | 49/52 | 67/73 |
+| Session read | 0.6/1.2 | 2.3/7.9 | 17/19 | 36/39 |
+| View | 32.4/32.9 | 33.1/33.7 | 52/54 | 54/56 |
+| View with its record | 33.1/34.0 | 34.9/37.5 | 52/56 | 71/78 |
+
+Through the Go client, in one run each of `serafin bench` at 200 actions/s for 4 s, `--session-reads --records` took reads from 31.7/37.5 to 1.4/16.1 ms, and creates and signatures from 35.0/37.9 to 35.4/38.5.
+Those reads start at a receipt. If the other site gave it, the home's confirmation is still up to half a round trip away, which fits that p99.

@@ -37,6 +37,27 @@ A survey is not paced. A page that would read over 400 rows per node therefore u
 2. A deposed leader can serve a surveyed call. It proposes nothing for it, and its answer is discarded.
 3. A relayed probe has the same content and the same checks at both ends as a direct one, and starts after the request. Its lease serves only that list, and never a create.
 
+## Measurements
+
+`scripts/measure-page-cpu` at 2 x 40 nodes and 256 shards with 20,000 envelopes, on an idle 32-core VM. Three alternating runs of 40 sequential requests; CPU in ms per request.
+
+| Request | `04f48ff` | With surveys | Latency in ms, before | After |
+| --- | --- | --- | --- | --- |
+| List of 50 | 466, 377, 410 | 376, 358, 376 | 95 to 97 | 90 to 99 |
+| Empty list | 336, 332, 336 | 267, 210, 269 | 60 to 61 | 47 to 51 |
+| Feed page of 100 | 146, 132, 139 | 60, 44, 54 | 22 to 23 | 6 to 7 |
+| 404 of a file | 315, 297, 312 | 163, 160, 167 | 83 to 89 | 38 to 41 |
+
+The target of a tenth is missed. The second column includes all other changes since `04f48ff`; surveys were not timed alone. Both subtract 2.6 to 3.9 cores of lease renewals, which the fill had started.
+
+The wrong guess was that a message costs the same however many there are. A twelfth of the messages saved a fifth of an empty list's CPU: a visit to a node takes 1 to 2 ms, where the earlier messages had shared their wake-ups.
+A short profile at 2 x 7 is flat, with 30 to 38% in Go's scheduler and under 10% in the rows. At that cost even the roofline of 80 visits is 80 ms.
+A tenth needs a design that does not visit every node, such as an index that is partitioned by tenant or by file. Dropping the preview would save a third of a list's visits.
+
+In these runs the probes went to a random node of the peer site, so many of the first lists opened a connection. They now go to a fixed one, which was not timed.
+
+**Found on the way.** A search for references that outlasted its node's shutdown panicked on the closed DB, once in the virtual-time tests. The shutdown now waits for it.
+
 ## Throttle
 
 The tenant throttle charged a page two rows per shard, and a 404 only as a download of 4 KiB. Each survey now costs one row per shard and eight per node. A 404 is charged once both sites' replicas lack the file,

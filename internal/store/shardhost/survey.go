@@ -6,7 +6,6 @@ package shardhost
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -47,7 +46,8 @@ func (h *Host) SurveyPeerShards(ctx context.Context, probes []*shard.Call) []*sh
 	var replies []*SurveyEntry
 	nodes := slices.DeleteFunc(slices.Clone(h.options.GetPeerNodes()), func(node ids.NodeID) bool { return !h.options.Liveness.IsUp(node) || h.router.isDegraded(node) })
 	if entries := encodeSurveyCalls(probes); len(entries) > 0 && len(nodes) > 0 {
-		requests := map[ids.NodeID][]*SurveyEntry{nodes[rand.IntN(len(nodes))]: entries}
+		// A fixed choice needs only one connection to the peer site.
+		requests := map[ids.NodeID][]*SurveyEntry{nodes[uint32(h.router.self)%uint32(len(nodes))]: entries}
 		h.callSurveyedNodes(ctx, methodSurveySite, requests, surveySiteTimeout, func(reply *SurveyMessage) bool {
 			replies = reply.Entries
 			return true
