@@ -30,12 +30,13 @@ const (
 type Host struct {
 	divergedReplicaCount atomic.Int64
 
-	options   Options
-	disk      *diskStates
-	writer    *logWriter
-	logWrites *logWriteBack
-	ticker    *ticker
-	snapshots *snapshotReceiver
+	options    Options
+	disk       *diskStates
+	writer     *logWriter
+	logWrites  *logWriteBack
+	tickWriter *tickWriter
+	ticker     *ticker
+	snapshots  *snapshotReceiver
 	// snapshotSendSlots holds one element per outgoing snapshot.
 	snapshotSendSlots chan struct{}
 	// groups is replaced, never modified, so that message handlers take no lock.
@@ -56,6 +57,7 @@ func NewHost(options Options) (*Host, error) {
 		options.RetainedLogEntries = defaultRetainedLogEntries
 	}
 	h := &Host{options: options, ticker: newTicker(), snapshotSendSlots: make(chan struct{}, maxOutgoingSnapshots)}
+	h.tickWriter = newTickWriter()
 	h.logWrites = &logWriteBack{queue: writeQueue{db: options.DB}}
 	var err error
 	if h.disk, err = loadDiskStates(options.DB); err != nil {

@@ -137,7 +137,7 @@ func (g *Group) updateTicking() {
 		g.host.ticker.setSubscribed(&g.mailbox, needsTicks)
 		if !needsTicks {
 			g.log.evictEntries(0)
-			g.submitWrites()
+			g.submitWrites(g.host.tickWriter.addGroup)
 		}
 	}
 }

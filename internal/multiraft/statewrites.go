@@ -30,7 +30,7 @@ func (g *Group) deferWrites(batch *pebble.Batch) error {
 	open := g.writes.open
 	err := open.addBatch(batch.Repr())
 	if err == nil && (len(open.rows) >= maxOpenRowCount || open.byteCount >= maxOpenByteCount) {
-		g.submitWrites()
+		g.submitWrites((*Group).startCommit)
 	}
 	return err
 }
@@ -45,7 +45,8 @@ func (w *stateWrites) queueOpenSet() (isFirst bool) {
 	return w.queue.addSet(open)
 }
 
-func (g *Group) submitWrites() {
+// submitWrites calls startCommit if commitSubmittedWrites must run.
+func (g *Group) submitWrites(startCommit func(*Group)) {
 	g.writes.dropCommitted()
 	byteCount := 0
 	for _, set := range g.writes.submitted {
@@ -54,11 +55,15 @@ func (g *Group) submitWrites() {
 	if byteCount > maxSubmittedByteCount {
 		g.commitWrites()
 	} else if g.writes.queueOpenSet() {
-		g.goroutines.Go(func() {
-			if err := g.commitQueuedWrites(); err != nil {
-				g.host.options.OnFatal(err)
-			}
-		})
+		startCommit(g)
+	}
+}
+
+func (g *Group) startCommit() { g.goroutines.Go(g.commitSubmittedWrites) }
+
+func (g *Group) commitSubmittedWrites() {
+	if err := g.commitQueuedWrites(); err != nil {
+		g.host.options.OnFatal(err)
 	}
 }
 

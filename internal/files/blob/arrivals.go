@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -74,7 +75,7 @@ func (r *LocalReplica) startLocalLookup(request lookup, done func([]answer, erro
 		done(answers, nil)
 		return
 	}
-	err := r.startTask(func(context.Context) {
+	err := r.startShortTask(r.selectTaskRunner(request), func(context.Context) {
 		answers := r.lookUpLocal(request)
 		if lowest := slices.Min(answers); request.waitMilliseconds == 0 || lowest.isHeld() || lowest == answerOtherPlacement {
 			done(answers, nil)
@@ -84,6 +85,21 @@ func (r *LocalReplica) startLocalLookup(request lookup, done func([]answer, erro
 	})
 	if err != nil {
 		done(nil, err)
+	}
+}
+
+// maxShortLookupKeyCount is the number of keys above which a lookup never runs on the event loop.
+const maxShortLookupKeyCount = 16
+
+// selectTaskRunner returns nil for a lookup that is long or waits for a sync.
+func (r *LocalReplica) selectTaskRunner(request lookup) *eventloop.TaskRunner {
+	switch {
+	case request.renewsUpload || len(request.keys) > maxShortLookupKeyCount:
+		return nil
+	case request.mode == modeVerify || request.checksBytes:
+		return &r.verifyTasks
+	default:
+		return &r.indexTasks
 	}
 }
 

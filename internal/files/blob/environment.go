@@ -5,9 +5,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/syncutil"
+	"serafin.example/store/internal/base/variant"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
 )
@@ -41,6 +43,18 @@ func (e *environment) startTask(task func(context.Context)) error {
 		defer e.tasks.Release(1)
 		task(e.ctx)
 	})
+	return nil
+}
+
+// startShortTask is startTask for a task that waits only for the local disk, and may run on the event loop.
+func (e *environment) startShortTask(runner *eventloop.TaskRunner, task func(context.Context)) error {
+	if runner == nil || !variant.Inline || !e.tasks.TryAcquire(1) {
+		return e.startTask(task)
+	}
+	runner.StartTask(func() {
+		defer e.tasks.Release(1)
+		task(e.ctx)
+	}, e.workers.StartTask)
 	return nil
 }
 

@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/variant"
 )
 
 const (
@@ -18,6 +21,8 @@ const (
 	// instead of elapsed time makes a pause of the dialer's own process harmless.
 	keepAliveInterval = 500 * time.Millisecond
 	maxSilentChecks   = 6
+	// checkGranularity lets the checks of many connections share a thread wakeup.
+	checkGranularity = keepAliveInterval / 5
 	// maxWriteSize is the number of plaintext bytes that are encrypted for one system call.
 	maxWriteSize = 256 << 10
 )
@@ -113,7 +118,11 @@ func (m *responseMonitor) recordResponse() { m.checkCount.Store(0) }
 
 func (m *responseMonitor) armTimer() {
 	if !m.isArmed.Swap(true) {
-		time.AfterFunc(keepAliveInterval, m.checkResponse)
+		delay := keepAliveInterval
+		if variant.Timers {
+			delay = clock.AlignDelay(keepAliveInterval-checkGranularity/2, checkGranularity)
+		}
+		time.AfterFunc(delay, m.checkResponse)
 	}
 }
 
