@@ -4,14 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
-	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"serafin.example/store/internal/base/variant"
 )
 
 const maxEventCount = 128
@@ -24,8 +19,6 @@ type poller struct {
 	mutex       sync.RWMutex
 	watches     map[int32]func(events uint32)
 	lastWatchID int32
-	raw         syscall.RawConn
-	idleCount   int
 }
 
 // newPoller panics if the process has no two descriptors left, as the runtime's poller does.
@@ -63,54 +56,16 @@ func Watch(descriptor int, events uint32, notify func(events uint32)) (cancel fu
 var eventfdIncrement = binary.NativeEndian.AppendUint64(nil, 1)
 
 func (p *poller) interruptWait() {
-	if variant.Raw || variant.Netpoll {
-		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.eventfd), uintptr(unsafe.Pointer(&eventfdIncrement[0])), 8)
-		return
-	}
 	_, _ = unix.Write(p.eventfd, eventfdIncrement) // It fails only if the counter reaches 2^64.
-}
-
-func (p *poller) pollRaw(timeoutMilliseconds int) (int, error) {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), maxEventCount, uintptr(timeoutMilliseconds), 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), nil
-}
-
-func (p *poller) receiveEvents(mayBlock bool) (count int, err error) {
-	if variant.Nap && mayBlock {
-		delay := unix.NsecToTimespec(100_000)
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&delay)), 0, 0)
-	}
-	switch {
-	case !mayBlock:
-		return p.pollRaw(0)
-	case variant.Netpoll:
-		if p.raw == nil {
-			_ = unix.SetNonblock(p.epoll, true)
-			p.raw, _ = os.NewFile(uintptr(p.epoll), "epoll").SyscallConn()
-		}
-		_ = p.raw.Read(func(uintptr) bool {
-			count, err = p.pollRaw(0)
-			return count > 0 || err != nil
-		})
-		return count, err
-	case variant.Raw && p.idleCount < 5:
-		if count, err = p.pollRaw(4); count == 0 {
-			p.idleCount++
-		} else {
-			p.idleCount = 0
-		}
-		return count, err
-	}
-	p.idleCount = 0
-	return unix.EpollWait(p.epoll, p.events[:], -1)
 }
 
 // waitForEvents calls onReturn, and then the notify function of each event.
 func (p *poller) waitForEvents(mayBlock bool, onReturn func()) {
-	count, err := p.receiveEvents(mayBlock)
+	timeout := 0
+	if mayBlock {
+		timeout = -1
+	}
+	count, err := unix.EpollWait(p.epoll, p.events[:], timeout)
 	if err != nil && !errors.Is(err, unix.EINTR) {
 		panic(fmt.Errorf("wait for events: %w", err))
 	}

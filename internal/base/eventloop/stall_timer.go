@@ -28,19 +28,25 @@ func newStallTimer(onExpiry func()) *stallTimer {
 		panic(fmt.Errorf("create the event loop's timerfd: %w", err))
 	}
 	raw, _ := os.NewFile(uintptr(descriptor), "timerfd").SyscallConn() // It fails only for a nil file.
+	timer := &stallTimer{descriptor: descriptor}
+	timer.markExpired()
 	go func() {
 		var expiryCount uint64
 		// File.Read would wake the runtime's monitor thread.
 		err := raw.Read(func(descriptor uintptr) (isDone bool) {
 			if _, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expiryCount)), unsafe.Sizeof(expiryCount)); errno == 0 {
+				timer.markExpired()
 				onExpiry()
 			}
 			return false
 		})
 		panic(fmt.Errorf("wait for the event loop's timerfd: %w", err))
 	}()
-	return &stallTimer{descriptor: descriptor}
+	return timer
 }
+
+// markExpired makes the next postponeExpiry set the timer, even with an outdated value of now.
+func (t *stallTimer) markExpired() { t.startTime.Store(int64(-stallCheckDelay)) }
 
 // postponeExpiry makes the timer expire between half of stallCheckDelay and all of it after now.
 func (t *stallTimer) postponeExpiry(now time.Duration) {

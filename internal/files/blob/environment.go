@@ -9,7 +9,6 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/syncutil"
-	"serafin.example/store/internal/base/variant"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
 )
@@ -46,9 +45,9 @@ func (e *environment) startTask(task func(context.Context)) error {
 	return nil
 }
 
-// startShortTask is startTask for a task that waits only for the local disk, and may run on the event loop.
+// startShortTask is startTask for a task that waits only for the local disk, and may run on the event loop unless runner is nil.
 func (e *environment) startShortTask(runner *eventloop.TaskRunner, task func(context.Context)) error {
-	if runner == nil || !variant.Inline || !e.tasks.TryAcquire(1) {
+	if runner == nil || !e.tasks.TryAcquire(1) {
 		return e.startTask(task)
 	}
 	runner.StartTask(func() {

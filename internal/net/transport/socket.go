@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
-	"serafin.example/store/internal/base/variant"
 )
 
 const (
@@ -118,11 +117,7 @@ func (m *responseMonitor) recordResponse() { m.checkCount.Store(0) }
 
 func (m *responseMonitor) armTimer() {
 	if !m.isArmed.Swap(true) {
-		delay := keepAliveInterval
-		if variant.Timers {
-			delay = clock.AlignDelay(keepAliveInterval-checkGranularity/2, checkGranularity)
-		}
-		time.AfterFunc(delay, m.checkResponse)
+		time.AfterFunc(clock.AlignDelay(keepAliveInterval, checkGranularity), m.checkResponse)
 	}
 }
 

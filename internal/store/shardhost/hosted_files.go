@@ -4,26 +4,18 @@ import (
 	"context"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/variant"
 )
 
 func (r *hostedReplica) VerifyFiles(files []ids.FileInfo, done func(error)) {
-	if variant.Inline {
-		r.host.options.Files.Resolver.StartCheck(files, func(finishCheck func(context.Context) error) {
-			if finishCheck == nil {
-				r.runTask(func() { done(nil) })
-				return
-			}
-			r.runInBackground(func(ctx context.Context) func() {
-				err := finishCheck(ctx)
-				return func() { done(err) }
-			})
+	r.host.options.Files.Resolver.StartCheck(files, func(finishCheck func(context.Context) error) {
+		if finishCheck == nil {
+			r.runTask(func() { done(nil) })
+			return
+		}
+		r.runInBackground(func(ctx context.Context) func() {
+			err := finishCheck(ctx)
+			return func() { done(err) }
 		})
-		return
-	}
-	r.runInBackground(func(ctx context.Context) func() {
-		err := r.host.options.Files.Resolver.Check(ctx, files)
-		return func() { done(err) }
 	})
 }
 
