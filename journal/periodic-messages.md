@@ -5,6 +5,23 @@
 With 2 x 40 nodes on one machine nearly every message wakes a thread, so the CPU time of an action follows its messages. Nothing counted them.
 `/metrics` now does, and `scripts/measure-traffic` prints the counts of a local cluster.
 
+## Counts
+
+Requests and replies in virtual time, one run each, with `bench.RunMix` at 3,000 actions/s of 4 KiB. "Before" is `69787b47`. The idle columns are per second for the whole cluster, at 2 x 40 after the leases have lapsed.
+
+| Messages, before and after | 2 x 3: idle | Per action | 2 x 40: idle | Per action |
+| --- | --- | --- | --- | --- |
+| Raft | 384; 192 | 15.2; 9.7 | 0; 0 | 47.1; 30.3 |
+| Lookups of files | 0; 0 | 3.5; 2.4 | 0; 0 | 12.7; 10.8 |
+| Calls of shards | 192; 192 | 7.2; 7.4 | 0; 0 | 9.3; 8.9 |
+| Announcements | 0; 0 | 0.0; 1.0 | 0; 0 | 0.0; 1.0 |
+| Copies and reads of files | 0; 0 | 5.8; 6.0 | 0; 0 | 8.8; 5.8 |
+| Probes of admission | 24; 24 | 0.3; 0.1 | 320; 320 | 4.4; 1.2 |
+| Disk counters | 0; 0 | 0.2; 0.2 | 0; 0 | 3.1; 3.1 |
+| Liveness, clocks, witness | 293; 293 | 0.1; 0.1 | 2,496; 2,560 | 0.8; 0.9 |
+| **All** | 942; 747 | 32.3; 27.0 | 3,483; 3,548 | 86.6; 63.4 |
+
+The rows of files and announcements changed with the [serial path](serial-path.md) and the routing of files, not with this work.
 
 ## Changes
 
@@ -31,6 +48,27 @@ I had expected the counts to carry over from virtual time, where nothing is ever
 | The scrub evicted 2 MiB of the page cache for each small file, in the pack that actions were reading | 4% of the CPU, and 180 MB/s of reads with compaction | It evicts each range once per step. |
 
 Raising a node's usual latency after a negative examination was rejected on paper: one false negative would hide a slow node for a minute.
+
+## Result: the target is missed
+
+The target was a p99 of 60 ms at 3,000 actions/s, and 6,000/s without a failure. These runs used `scripts/measure-traffic` with 4 KiB files for 5 s per rate, on an otherwise idle machine of 32 cores.
+They compare the five changes above together; none was timed alone. The script then scraped all nodes during each run, which added load.
+
+| Rate | Figure | `d0b61f7a` | `2fbc1956` |
+| --- | --- | --- | --- |
+| 1,500/s | p99 of actions with a file, ms | 1,636, 73, 65 | 58, 1,090 |
+| | CPU per action, ms | 15.1, 13.8, 13.4 | 13.5, 15.3 |
+| 3,000/s | p99, s | 15.8, 9.6, 8.7 | 5.7, 2.0, 3.4, 6.8 |
+| | Failed actions | 0, 0, 18 | 0 |
+| 6,000/s | p99, s | | 15.9, with no failure, but far below the offered rate |
+
+In both slow runs at 1,500/s, the virtual machine waited 40 s for its host's CPUs. The machine saturates below 3,000/s, so these changes only make the overload milder.
+I had assumed about 60 µs per write to a connection, and so 4 ms per action. At 1,500/s an action takes 82 messages in 61 writes, and 13.5 ms, which is 220 µs per write.
+The profile at 3,000/s is flat: system calls 30%, Raft groups with their state machines 17%, the scheduler 13%, allocation 8%, HTTP 7%. Cold caches of 80 processes are a guess at the cause.
+The protocol's floor at that size is about 40 messages: 8 for two commits, 6 for a read's confirmations, 8 for calls, 10 for lookups and 7 for files. So fewer messages alone cannot reach 4 ms.
+
+Right after their start, while all leases are renewed, 80 idle nodes used 4.5 to 5.0 cores, and 3.1 after the leases had lapsed. Both include the scrapes, each of which asks all nodes of the site
+for their coverage, so they are upper bounds. The script now scrapes outside its timed periods.
 
 ## Left alone
 

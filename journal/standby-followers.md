@@ -35,7 +35,8 @@ The probe is now sent only if the follower's last append is 50 ms old. A later a
 
 Waiting for two chosen followers could be slower than waiting for any two of four. On 2 x 10 VMs at 750 actions/s of 400 KB, `69a5631c` was compared with
 `minImmediateAppendCount = 4`, which sends every append at once. The mean of the stage `commit` was 11.9 ms against 12.1 for views in the first pair of runs, where its p99 was 42 against 57.
-In later runs, over all writes, it was 10.2 and 9.1 against 7.8. So the cost is at most 2 ms, and within the noise of so few runs.
-One node received 42,000 Raft frames per run instead of 66,000, but so did it with the variant: there a deferred append saves only a write and a sync.
+In later runs, over all writes, it was 10.2 and 9.1 against 7.8. So the cost may be 1 to 2 ms, within the noise of so few runs.
+One node received 42,000 Raft frames per run instead of 66,000. The variant had 41,000, so that gain is from reads and probes. Deferred appends save shared writes and syncs:
+in virtual time at 2 x 40, 7.2 writes of the commit log per action instead of 9.6. Their gain in CPU time was not measured alone.
 
 In virtual time, a follower that falls silent delays one request by 5 ms (`TestSilentFollowerDelaysARequestOnlyUntilTheHedge`).

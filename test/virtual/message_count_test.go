@@ -13,6 +13,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/dev/bench"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -40,22 +41,24 @@ func readNodeMetric(t *testing.T, s *scenario.Scenario, node clusterfile.Node, p
 	return value
 }
 
+func countMessages(t *testing.T, s *scenario.Scenario, method string) (count float64) {
+	t.Helper()
+	for _, node := range s.File.Nodes {
+		count += readNodeMetric(t, s, node, `serafin_rpc_received_messages_total{method="`+method+`"`)
+	}
+	return count
+}
+
 // countMessagesPerRequest sends requests to site a in series, and includes the periodic messages of method.
 func countMessagesPerRequest(t *testing.T, s *scenario.Scenario, method string, newAttempt func() scenario.AttemptFunc) float64 {
 	t.Helper()
 	const requestCount = 60
-	countMessages := func() (count float64) {
-		for _, node := range s.File.Nodes {
-			count += readNodeMetric(t, s, node, `serafin_rpc_received_messages_total{method="`+method+`"`)
-		}
-		return count
-	}
-	earlierCount := countMessages()
+	earlierCount := countMessages(t, s, method)
 	for range requestCount {
 		operation := s.SendOnce("a1", newAttempt())
 		require.True(t, operation.IsSuccess(), "%s", operation)
 	}
-	count := (countMessages() - earlierCount) / requestCount
+	count := (countMessages(t, s, method) - earlierCount) / requestCount
 	t.Logf("%s: %.1f messages per request", method, count)
 	return count
 }
@@ -99,4 +102,32 @@ func TestLinkWithoutAQueueIsProbedOncePerInterval(t *testing.T) {
 		newCreate := func() scenario.AttemptFunc { return s.NewCreate(history.NewFile(scenario.SmallFileSize)) }
 		assert.Less(t, countMessagesPerRequest(t, s, "TransferProbe", newCreate), 3.0)
 	}, withOneShard, scenario.WithoutCleanup)
+}
+
+// Every call is slow, as under overload. Further messages would prolong that. The mix needs about 2,400 messages
+// for lookups, or 4,900 if each is widened. Probes for every examination would take 4,700.
+func TestUniformlySlowSiteSendsFewFurtherMessages(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		mix := bench.NewDefaultMixOptions()
+		mix.Rate, mix.WarmUp, mix.Duration = 120, 0, 3*time.Second
+		countDuringMix := func() map[string]float64 {
+			counts := map[string]float64{"BlobLookUp": 0, "HealthEcho": 0}
+			for method := range counts {
+				counts[method] -= countMessages(t, s, method)
+			}
+			_, err := bench.RunMix(t.Context(), bench.Options{Cluster: s.File, Sites: []string{"a"}, FileSize: scenario.SmallFileSize, Concurrency: 1024}, mix)
+			require.NoError(t, err)
+			for method := range counts {
+				counts[method] += countMessages(t, s, method)
+			}
+			t.Log(counts)
+			return counts
+		}
+		countDuringMix()
+		s.ApplyFaults("delay a a 20ms")
+		countDuringMix()
+		slow := countDuringMix()
+		assert.Less(t, slow["BlobLookUp"], 3700.0)
+		assert.Less(t, slow["HealthEcho"], 2800.0)
+	}, withFiveReplicas, scenario.WithoutCleanup)
 }
