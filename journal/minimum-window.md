@@ -99,6 +99,12 @@ On 4 cores the first measured second had only 616 to 969 actions, and the last o
 At 2 x 40 the first version, with the median and a higher minimum, finished 1,150 to 2,330 actions per second at a p99 of 330 to 850 ms, in two runs. So a shared
 window now uses the median. That combination ran only in the simulation.
 
+## Decision
+
+The shedding is removed; `1fbfaf09` is the last commit that changed it, and has it switched on. It met neither row. On four cores it completed 40% fewer actions and still missed 300 ms.
+It also needed a weaker guarantee, since a 429 could follow a justified one for 3 s whatever the load, and its last rule had run only in the simulation.
+The shared minimum window is the part to build again: it is meant for the collapse at 2 x 40, where the runs with it had no 503. Its trigger, timers that are 4 ms late, must first be measured on virtual machines with steal time.
+
 ## Wrong guesses
 
 - **That a node can judge the shedding by its own throughput.** Its share moves with the other nodes' windows. In the simulation each node gave up in turn, and the p99 stayed at 764 ms.

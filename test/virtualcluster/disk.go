@@ -33,8 +33,8 @@ const (
 // I/O runs under a sync.Mutex, where a sleep would stop the virtual clock.
 type disk struct {
 	*vfs.MemFS
-	// Both are a time.Duration. mebibyteDuration is what each MiB, without padding, adds to a sync of the commit log.
-	extraSyncDuration, mebibyteDuration atomic.Int64
+	// extraSyncDuration is a time.Duration.
+	extraSyncDuration atomic.Int64
 	// usedBytes is set by a fault. Writes do not change it.
 	usedBytes atomic.Uint64
 	// cloneMutex excludes CrashClone from Link and ReuseForWrite, which take its read lock twice and so would deadlock.
@@ -131,11 +131,6 @@ func (l *commitLog) Sync() error { return l.SyncData() }
 
 func (l *commitLog) SyncData() error {
 	l.disk.waitForSync()
-	for _, write := range l.unsyncedWrites {
-		if duration := l.disk.mebibyteDuration.Load(); duration > 0 {
-			time.Sleep(time.Duration(duration * int64(len(bytes.TrimRight(write.data, "\x00"))) >> 20))
-		}
-	}
 	for _, write := range l.unsyncedWrites {
 		if _, err := l.File.WriteAt(write.data, write.offset); err != nil {
 			return err

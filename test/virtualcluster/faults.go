@@ -35,9 +35,7 @@ var machineFaults = map[string]func(*machine) error{
 }
 
 // slowdowns holds the commands of the form "NAME TARGET DELAY".
-var slowdowns = map[string]func(*machine, time.Duration) error{
-	"slow": (*machine).setSlowdown, "slow-disk": (*machine).setSyncDelay, "slow-writes": (*machine).setMebibyteDuration,
-}
+var slowdowns = map[string]func(*machine, time.Duration) error{"slow": (*machine).setSlowdown, "slow-disk": (*machine).setSyncDelay}
 
 // ApplyFault applies a command of docs/testing.md, and returns once the fault is in force.
 func (c *Cluster) ApplyFault(arguments ...string) error {
@@ -169,11 +167,6 @@ func (m *machine) setSyncDelay(delay time.Duration) error {
 		return fmt.Errorf("delay %s is negative", delay)
 	}
 	m.disk.extraSyncDuration.Store(int64(delay))
-	return nil
-}
-
-func (m *machine) setMebibyteDuration(duration time.Duration) error {
-	m.disk.mebibyteDuration.Store(int64(duration))
 	return nil
 }
 

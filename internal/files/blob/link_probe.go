@@ -32,9 +32,6 @@ func (e *environment) startProbe(crossesLink bool, done func(admission.ProbeResu
 		getNodes = e.options.GetPeerNodes
 	}
 	nodes, firstOffset := getNodes(), rand.IntN(probedNodeCount)
-	if !crossesLink {
-		e.options.Admission.SetSiteNodeCount(len(nodes))
-	}
 	for attempt := range min(probedNodeCount, len(nodes)) {
 		if node := nodes[(int(e.self.GetNumber())+(firstOffset+attempt)%probedNodeCount)%len(nodes)]; node != e.self && e.isUp(node) {
 			e.queryOverload(node, crossesLink)

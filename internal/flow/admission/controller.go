@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +15,9 @@ import (
 const (
 	// MaxPermitBytes is the part of a body that is admitted at once.
 	MaxPermitBytes = 1 << 20
-	// RequestCost is charged for each request in addition to its bytes.
-	RequestCost = 4 << 10
+	// RequestCost is charged for each request in addition to its bytes, and overloadRequestCost during overload.
+	RequestCost         = 4 << 10
+	overloadRequestCost = 8 << 10
 
 	probesPerInterval = 4
 	idleProbeInterval = 500 * time.Millisecond
@@ -36,9 +38,9 @@ const (
 	processingAllowance = 50 * time.Millisecond
 	minRoundTrip        = 30 * time.Millisecond
 	// minProcessingLimit lets a moderate load pass whose latency has another cause, such as a slow machine.
-	minProcessingLimit = 5 << 20
-	// processingIncrementDivisor gives the limit's increment as a part of the minimum window.
-	processingIncrementDivisor = 80
+	minProcessingLimit  = 5 << 20
+	processingIncrement = 64 << 10
+	minLatencyCount     = 5
 )
 
 // StartProbe begins one round trip to a node of the peer site or of this one, and calls done only if it succeeds. It must not block.
@@ -62,19 +64,17 @@ type Controller struct {
 	startProbe atomic.Pointer[StartProbe]
 	isRunning  atomic.Bool
 
-	isLinkSaturated                       atomic.Bool
-	saturatedIntervalCount, siteNodeCount atomic.Int64
+	isOverloaded, isLinkSaturated atomic.Bool
+	saturatedIntervalCount        atomic.Int64
 
 	mutex      sync.Mutex
 	roundTrips roundTripFilter
 	probes     probeSchedule
 	// siteRoundTrip is the part of a round trip that a slow machine adds, and that a lower limit would not remove.
-	siteRoundTrip            windowedMinimum[time.Duration]
+	siteRoundTrip            windowedMinimum
 	siteMedian               slidingMedian
-	writeLatencies           latencySamples
+	writeLatencies           []time.Duration
 	linkRule, processingRule limitRule
-	minimumWindow            minimumWindowRule
-	shedding                 sheddingRule
 	isolation                isolationRule
 	retainedPermits          []*retainedPermit
 }
@@ -84,7 +84,8 @@ func NewController(memoryBudget int64) *Controller {
 	c := &Controller{
 		Memory: NewBudget(memoryBudget, CauseMemory, "bytes of memory for requests"),
 		Link:   newLimiter(CauseLink, "the link to the other site"), Processing: newLimiter(CauseProcessing, "the cluster's processors and disks"),
-		roundTrips: roundTripFilter{returnDelays: map[ids.NodeID]windowedMinimum[time.Duration]{}},
+		roundTrips: roundTripFilter{returnDelays: map[ids.NodeID]windowedMinimum{}},
+		linkRule:   limitRule{increment: linkIncrement}, processingRule: limitRule{increment: processingIncrement},
 	}
 	c.records, c.pushes = newLimiter(CauseLink, c.Link.resourceName), newLimiter(CauseLink, c.Link.resourceName)
 	c.records.limit, c.pushes.limit = minRecordWindow, minPushWindow
@@ -93,12 +94,17 @@ func NewController(memoryBudget int64) *Controller {
 	for _, limiter := range append(c.listFixedLimiters(), c.Link, c.Processing, c.records, c.pushes) {
 		limiter.onUse = c.startUpdates
 	}
-	c.Processing.minRefusalDemand, c.Link.minLaneLimit = minProcessingLimit, minLinkLimit
+	c.Processing.minRefusalDemand = minProcessingLimit
 	return c
 }
 
-// SetSiteNodeCount takes the number of nodes of this node's site.
-func (c *Controller) SetSiteNodeCount(count int) { c.siteNodeCount.Store(int64(count)) }
+// getRequestCost makes the minimum window wide for small requests, which then form large batches, and narrow during overload.
+func (c *Controller) getRequestCost() int64 {
+	if c.isOverloaded.Load() {
+		return overloadRequestCost
+	}
+	return RequestCost
+}
 
 // State describes one resource in bytes. Limit is 0 while there is none.
 type State struct{ Limit, Used, Queued int64 }
@@ -121,7 +127,7 @@ func (c *Controller) RunProbes(ctx context.Context, startProbe StartProbe) {
 func (c *Controller) RecordWriteLatency(latency time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.writeLatencies.addSample(latency)
+	c.writeLatencies = append(c.writeLatencies, latency)
 }
 
 func (c *Controller) recordRoundTrip(now time.Time, crossesLink bool, result ProbeResult) {
@@ -133,12 +139,6 @@ func (c *Controller) recordRoundTrip(now time.Time, crossesLink bool, result Pro
 		c.siteRoundTrip.addSample(now, updateInterval/2, result.RoundTrip)
 		c.siteMedian.addSample(result.RoundTrip)
 	}
-}
-
-func (c *Controller) recordTimerDelay(delay time.Duration) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.minimumWindow.addTimerDelay(delay)
 }
 
 func (c *Controller) sendProbe(crossesLink bool) {
@@ -160,7 +160,7 @@ func (c *Controller) runUpdates() {
 	for idleCount := 0; idleCount < idleIntervalCount; idleCount++ {
 		for range probesPerInterval {
 			c.sampleRoundTrips(time.Now())
-			c.recordTimerDelay(time.Since(<-ticker.C))
+			<-ticker.C
 		}
 		if c.updateLimits(time.Now()) {
 			idleCount = 0
@@ -177,7 +177,7 @@ func (c *Controller) updateLimits(now time.Time) (isActive bool) {
 	c.Throttle.removeIdleTenants(now)
 	defer c.Processing.refuseBacklog(now.Add(-maxBacklogAge))
 	defer c.Link.refuseBacklog(now.Add(-maxLinkBacklogAge))
-	return c.Processing.endInterval(func(usage intervalUsage) int64 { return c.updateProcessingLocked(now, usage) }) || isLinkActive || hasFixedWork
+	return c.Processing.endInterval(c.computeProcessingLimitLocked) || isLinkActive || hasFixedWork
 }
 
 func (c *Controller) computeLinkLimitLocked(now time.Time, usage intervalUsage) int64 {
@@ -186,7 +186,7 @@ func (c *Controller) computeLinkLimitLocked(now time.Time, usage intervalUsage) 
 	acknowledgementDelay := target + c.roundTrips.returnQueue.getValue()
 	// The delay stays high until an old queue has drained. Meanwhile the limit must not fall below what fills the link.
 	deliveredBytes := int64(max(usage.costPerSecond, float64(usage.getReleasedCost())/updateInterval.Seconds()) * acknowledgementDelay.Seconds())
-	sample := delaySample{delay: c.roundTrips.takeIntervalMinimum(), target: target, minLimit: max(minLinkLimit, deliveredBytes), increment: linkIncrement}
+	sample := delaySample{delay: c.roundTrips.takeIntervalMinimum(), target: target, minLimit: max(minLinkLimit, deliveredBytes)}
 	// A short router queue, or TCP's own control, can keep the backlog in the sockets, where no probe sees it.
 	if c.roundTrips.median.getValue() > c.roundTrips.base.getValue()+c.siteMedian.getValue()+busyLinkDelay {
 		sample.maxLimit = int64(usage.costPerSecond*(acknowledgementDelay+socketQueueTarget).Seconds()) + socketQueueBytes
@@ -199,20 +199,15 @@ func (c *Controller) computeLinkLimitLocked(now time.Time, usage intervalUsage) 
 	return limit
 }
 
-// updateProcessingLocked returns the new limit. It also needs the mutex of Processing.
-func (c *Controller) updateProcessingLocked(now time.Time, usage intervalUsage) int64 {
-	minWindow := c.minimumWindow.updateWindow(c.siteNodeCount.Load(), usage.isOverloaded)
+func (c *Controller) computeProcessingLimitLocked(usage intervalUsage) int64 {
+	c.isOverloaded.Store(usage.isOverloaded)
 	roundTrip := max(c.roundTrips.recent.getValue(), minRoundTrip)
 	// The second value follows the onset of a machine's delay at once.
 	currentRoundTrip := max(roundTrip, c.roundTrips.base.getValue()+c.siteRoundTrip.getValue())
-	sample := delaySample{target: 2*currentRoundTrip + processingAllowance, minLimit: minWindow, increment: minWindow / processingIncrementDivisor}
-	// A shared window yields so few samples that sheddingPercentile would be their maximum.
-	if c.shedding.isActive && !c.minimumWindow.isShared {
-		sample.delay = c.writeLatencies.takePercentile(sheddingPercentile, true)
-	} else {
-		sample.delay = c.writeLatencies.takePercentile(50, c.minimumWindow.isShared)
+	sample := delaySample{target: 2*currentRoundTrip + processingAllowance, minLimit: minProcessingLimit}
+	if len(c.writeLatencies) >= minLatencyCount {
+		slices.Sort(c.writeLatencies)
+		sample.delay, c.writeLatencies = c.writeLatencies[len(c.writeLatencies)/2], c.writeLatencies[:0]
 	}
-	sample = c.shedding.adjustSample(now, usage, sample)
-	c.Processing.minRefusalDemand, c.Processing.isShedding = min(sample.minLimit, minWindow), sample.isShedding
 	return c.processingRule.updateLimit(usage, c.isolation.adjustSample(usage, sample, roundTrip))
 }

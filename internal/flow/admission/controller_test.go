@@ -37,8 +37,6 @@ type simulation struct {
 	idleTime time.Time
 	// machineDelay is added to every round trip.
 	machineDelay time.Duration
-	// writeDelay is added to writes and not to probes, like a slow sync.
-	writeDelay time.Duration
 	// routerQueue is the part of the link's queue that a probe sees.
 	routerQueue time.Duration
 	// returnQueue delays every reply of the peer site.
@@ -104,7 +102,7 @@ func (s *simulation) occupyResource(cost int64) time.Duration {
 	defer s.mutex.Unlock()
 	delay := max(time.Until(s.idleTime), 0) + time.Duration(float64(cost)/s.capacity*float64(time.Second))
 	s.idleTime = time.Now().Add(delay)
-	return delay + baseRoundTrip + s.machineDelay + s.writeDelay + s.returnQueue
+	return delay + baseRoundTrip + s.machineDelay + s.returnQueue
 }
 
 func (s *simulation) sendWrite(node *Controller, tenant string, size int64, result *outcome) {

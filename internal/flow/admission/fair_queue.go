@@ -12,8 +12,6 @@ const (
 	lightUsageDivisor = 5
 	// Below 1/shareUsageDivisor of the highest offered cost, a tenant is not the cause of an overload.
 	shareUsageDivisor = 1.25
-	// Below 1/displacedUsageDivisor of the highest usage, the new envelopes of a tenant do not yield to the steps of others.
-	displacedUsageDivisor = 3
 )
 
 // The lanes of a tenant, in the order in which they are served.
@@ -46,8 +44,6 @@ type waiter struct {
 	// decided is closed at the grant, or after isRefused is set.
 	decided              chan struct{}
 	mayRefuse, isRefused bool
-	// mayShed shortens the wait to maxSheddingWait.
-	mayShed bool
 }
 
 type tenantQueue struct {
@@ -97,11 +93,6 @@ func (q *fairQueue) isBelowHighest(tenant *tenantQueue, divisor float64) bool {
 // isWithinShare reports whether tenant offers less than another one is granted. Its own usage is misleading while a backlog is served.
 func (q *fairQueue) isWithinShare(tenant *tenantQueue) bool {
 	return tenant.offeredCost*shareUsageDivisor < q.highestOfferedCost && tenant.offeredCost < q.highestUsage
-}
-
-// isHeavy reports whether tenant is a cause of an overload. While a light tenant's backlog is served first, its usage is briefly the highest.
-func (q *fairQueue) isHeavy(tenant *tenantQueue) bool {
-	return !q.isWithinShare(tenant) && tenant.offeredCost*lightUsageDivisor >= q.highestOfferedCost
 }
 
 // decayUsage also removes the tenants that have been idle for long.
@@ -184,7 +175,8 @@ func (w *waiter) getOldestAge() time.Duration {
 // listRefusableWaiters returns the new requests of the heaviest tenants that arrived before cutoffTime.
 func (q *fairQueue) listRefusableWaiters(cutoffTime time.Time) (waiters []*waiter) {
 	for tenant := range q.waiting {
-		if !q.isHeavy(tenant) {
+		// While a light tenant's backlog is served first, its usage is briefly the highest.
+		if q.isWithinShare(tenant) || tenant.offeredCost*lightUsageDivisor < q.highestOfferedCost {
 			continue
 		}
 		for lane := range tenant.lanes {

@@ -40,8 +40,7 @@ func (r *isolationRule) adjustSample(usage intervalUsage, sample delaySample, ro
 	if usage.peakUsed >= sample.minLimit {
 		throughputTarget = min(throughputTarget, float64(sample.target))
 	}
-	sample.target, sample.minLimit = max(time.Duration(throughputTarget), roundTrip+isolationAllowance), min(sample.minLimit, minIsolationLimit)
-	return sample
+	return delaySample{delay: sample.delay, target: max(time.Duration(throughputTarget), roundTrip+isolationAllowance), minLimit: minIsolationLimit}
 }
 
 func (r *isolationRule) updateState(usage intervalUsage) {

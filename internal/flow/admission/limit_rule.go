@@ -21,6 +21,9 @@ const (
 
 // limitRule derives the limit of a Limiter that keeps a measured delay at its target. It reads no clock.
 type limitRule struct {
+	// increment is added in each interval, so that the limits of the nodes that share a resource converge.
+	increment int64
+
 	limit                         int64
 	slowSampleCount               int
 	stalledDuration, idleDuration time.Duration
@@ -33,11 +36,6 @@ type delaySample struct {
 	minLimit      int64
 	// maxLimit, unless 0, bounds the limit, and sets one if far more is in progress.
 	maxLimit int64
-	// newLimit, unless 0, replaces the limit.
-	newLimit int64
-	// increment is added in each interval, so that the limits of the nodes that share a resource converge.
-	increment  int64
-	isShedding bool
 }
 
 func (r *limitRule) updateLimit(usage intervalUsage, sample delaySample) int64 {
@@ -51,11 +49,9 @@ func (r *limitRule) updateLimit(usage intervalUsage, sample delaySample) int64 {
 	switch {
 	case r.stalledDuration >= stallDuration || r.idleDuration >= unusedDuration:
 		r.limit, r.slowSampleCount = noLimit, 0
-	case sample.newLimit != 0:
-		r.limit = sample.newLimit
 	case sample.delay == 0:
 	case r.limit != noLimit:
-		r.limit = max(r.adjustLimit(usage, sample, ratio), sample.minLimit)
+		r.limit = max(r.adjustLimit(usage, ratio), sample.minLimit)
 	case ratio >= 1:
 		r.slowSampleCount = 0
 	default:
@@ -69,13 +65,9 @@ func (r *limitRule) updateLimit(usage intervalUsage, sample delaySample) int64 {
 	return r.limit
 }
 
-func (r *limitRule) adjustLimit(usage intervalUsage, sample delaySample, ratio float64) int64 {
-	if sample.isShedding {
-		// The limit also grows while it is not reached, so that the refusals end soon after the overload.
-		return int64(float64(r.limit)*min(max(math.Cbrt(ratio), minSheddingFactor), maxSheddingFactor)) + sample.increment
-	}
+func (r *limitRule) adjustLimit(usage intervalUsage, ratio float64) int64 {
 	factor := min(max(math.Cbrt(ratio), minLimitFactor), maxLimitFactor)
-	adjusted := int64(float64(r.limit)*factor) + sample.increment
+	adjusted := int64(float64(r.limit)*factor) + r.increment
 	if !usage.hasQueued {
 		return min(adjusted, r.limit)
 	}

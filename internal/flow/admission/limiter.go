@@ -42,9 +42,9 @@ var maxOverloadWaits = [classCount]time.Duration{
 type Limiter struct {
 	cause        problem.Reason
 	resourceName string
-	// minLaneLimit is the least cost up to which small work does not wait for large files.
-	minLaneLimit int64
-	isFixed      bool
+	// minRefusalDemand is the cost in progress and in the queue below which nothing is refused.
+	minRefusalDemand int64
+	isFixed          bool
 	// onUse precedes each request.
 	onUse func()
 	neighborExchange
@@ -57,10 +57,6 @@ type Limiter struct {
 	interval    intervalUsage
 	// costPerSecond is the smoothed rate of releases.
 	costPerSecond [laneCount]float64
-	// minRefusalDemand is the cost in progress and in the queue below which nothing is refused, unless isShedding.
-	minRefusalDemand int64
-	// isShedding is the decision of the sheddingRule.
-	isShedding bool
 }
 
 // intervalUsage describes a Limiter during one updateInterval.
@@ -68,7 +64,7 @@ type intervalUsage struct {
 	releasedCost [laneCount]int64
 	// costPerSecond is smoothed over about a second.
 	costPerSecond                         float64
-	limit, peakUsed, demand               int64
+	peakUsed, demand                      int64
 	hasQueued, hasRefused, hasLightTenant bool
 	isOverloaded                          bool
 }
@@ -92,28 +88,16 @@ type Permit struct {
 func (l *Limiter) AcquirePermit(ctx context.Context, account Account, cost int64) (Permit, error) {
 	w, err := l.enqueueRequest(account, cost, true, time.Now)
 	if w != nil {
-		timeout := waitTimeout - watchdog.GetUsedTime(ctx)
-		if w.mayShed {
-			timeout = maxSheddingWait
-		}
-		waitCtx, cancel := context.WithTimeout(ctx, timeout)
+		waitCtx, cancel := context.WithTimeout(ctx, waitTimeout-watchdog.GetUsedTime(ctx))
 		defer cancel()
 		if err = l.waitForGrant(waitCtx, w); err != nil && ctx.Err() == nil && !w.isRefused {
-			if !l.refuseAfterTimeout(w) {
+			if state := l.getState(); state.Used+state.Queued < l.minRefusalDemand {
 				return l.takePermit(account, cost), nil
 			}
 			err = l.newRefusal()
 		}
 	}
 	return l.newPermit(account, cost, err)
-}
-
-// refuseAfterTimeout reports false if the demand is too low for a refusal.
-func (l *Limiter) refuseAfterTimeout(w *waiter) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.interval.hasRefused = l.interval.hasRefused || w.mayShed
-	return w.mayShed || l.used+l.queue.queuedCost >= l.minRefusalDemand
 }
 
 // WaitForPermit is AcquirePermit for a further part of admitted work. Its error is that of ctx.
@@ -153,16 +137,11 @@ func (l *Limiter) enqueueRequest(account Account, cost int64, mayRefuse bool, re
 	l.queue.addOfferedCost(tenant, cost)
 	isLight := l.queue.isBelowHighest(tenant, lightUsageDivisor)
 	l.interval.hasLightTenant = l.interval.hasLightTenant || isLight
-	mayShed := mayRefuse && l.isShedding && l.limit != noLimit && l.queue.isHeavy(tenant)
-	if mayShed && account.Class >= ClassCreate && !l.hasRoomForNewWorkLocked(tenant) {
-		l.interval.hasRefused, l.interval.hasQueued = true, true
-		return nil, l.newRefusal()
-	}
 	if l.queue.waiterCount == 0 && l.hasRoomLocked(lane, cost) || l.maySkipQueueLocked(lane, isLight) {
 		l.grantLocked(tenant, lane, cost)
 		return nil, nil
 	}
-	w := &waiter{tenant: tenant, lane: lane, cost: cost, arrivalTime: readClock(), mayRefuse: mayRefuse, mayShed: mayShed}
+	w := &waiter{tenant: tenant, lane: lane, cost: cost, arrivalTime: readClock(), mayRefuse: mayRefuse}
 	if mayRefuse && l.used+l.queue.queuedCost >= l.minRefusalDemand && l.mustRefuseLocked(w, account.Class) {
 		l.interval.hasRefused = true
 		return nil, l.newRefusal()
@@ -171,10 +150,6 @@ func (l *Limiter) enqueueRequest(account Account, cost int64, mayRefuse bool, re
 	l.queue.addWaiter(w)
 	l.grantWaitersLocked()
 	return w, nil
-}
-
-func (l *Limiter) hasRoomForNewWorkLocked(tenant *tenantQueue) bool {
-	return float64(l.used+l.queue.queuedCost) <= newWorkShare*float64(l.limit) || l.queue.isBelowHighest(tenant, displacedUsageDivisor)
 }
 
 func (l *Limiter) mustRefuseLocked(w *waiter, class Class) bool {
@@ -195,7 +170,7 @@ func (l *Limiter) maySkipQueueLocked(lane int, isLight bool) bool {
 	if l.isFixed {
 		return false
 	}
-	return isLight && l.used < lightLimitFactor*max(l.limit, MaxPermitBytes) || lane != laneUploads && l.usedByLane[lane] < max(l.limit/4, l.minLaneLimit)
+	return isLight && l.used < lightLimitFactor*max(l.limit, MaxPermitBytes) || lane != laneUploads && l.usedByLane[lane] < max(l.limit/4, minLinkLimit)
 }
 
 func (l *Limiter) hasRoomLocked(lane int, cost int64) bool {
@@ -293,7 +268,7 @@ func (l *Limiter) endInterval(computeLimit func(intervalUsage) int64) (isActive 
 	l.isRefusing.Store(sample.hasRefused && sample.hasReleased)
 	l.isOverloadSuspected.Store(!l.overload.isOverloaded() && l.overload.standingDuration >= referenceDuration)
 	l.queue.decayUsage(decayFactor)
-	usage.limit, usage.costPerSecond, usage.demand, usage.isOverloaded = l.limit, sample.costPerSecond, sample.demand, l.overload.isOverloaded()
+	usage.costPerSecond, usage.demand, usage.isOverloaded = sample.costPerSecond, sample.demand, l.overload.isOverloaded()
 	l.limit = computeLimit(usage)
 	l.grantWaitersLocked()
 	l.interval = intervalUsage{peakUsed: l.used, hasQueued: l.queue.waiterCount > 0}

@@ -23,19 +23,19 @@ func isCalibrating(now time.Time) bool {
 }
 
 // windowedMinimum is the lowest sample of the latest two periods that had one.
-type windowedMinimum[T cmp.Ordered] struct {
+type windowedMinimum struct {
 	periodStart       time.Time
-	current, previous T
+	current, previous time.Duration
 }
 
-func (m *windowedMinimum[T]) addSample(now time.Time, period time.Duration, sample T) {
+func (m *windowedMinimum) addSample(now time.Time, period, sample time.Duration) {
 	if start := now.Truncate(period); !start.Equal(m.periodStart) {
-		*m = windowedMinimum[T]{start, sample, cmp.Or(m.current, sample)}
+		*m = windowedMinimum{start, sample, cmp.Or(m.current, sample)}
 	}
 	m.current = min(m.current, sample)
 }
 
-func (m *windowedMinimum[T]) getValue() T { return min(m.current, m.previous) }
+func (m *windowedMinimum) getValue() time.Duration { return min(m.current, m.previous) }
 
 // slidingMedian covers the probes of about a second.
 type slidingMedian struct {
@@ -62,8 +62,8 @@ type ProbeResult struct {
 
 // roundTripFilter takes the round trips of probes to the peer site. Minima ignore lost packets and one slow peer.
 type roundTripFilter struct {
-	base, recent windowedMinimum[time.Duration]
-	returnDelays map[ids.NodeID]windowedMinimum[time.Duration]
+	base, recent windowedMinimum
+	returnDelays map[ids.NodeID]windowedMinimum
 	returnQueue  slidingMedian
 	// intervalMinimum and median exclude the queue of the other direction. intervalMinimum is 0 without a sample.
 	intervalMinimum time.Duration
@@ -92,7 +92,7 @@ func (f *roundTripFilter) measureReturnQueue(now time.Time, result ProbeResult) 
 	minimum := f.returnDelays[result.Node]
 	if result.ReturnDelay-minimum.getValue() > result.RoundTrip {
 		// The node has restarted with another offset.
-		minimum = windowedMinimum[time.Duration]{}
+		minimum = windowedMinimum{}
 	}
 	minimum.addSample(now, calibrationPeriod, result.ReturnDelay)
 	f.returnDelays[result.Node] = minimum

@@ -37,7 +37,7 @@ func (c *Controller) acquirePermits(ctx context.Context, acquire acquireFunc, de
 		held.link, err = acquire(c.Link, ctx, account, demand.FileBytes)
 	}
 	if err == nil {
-		held.processing, err = acquire(c.Processing, ctx, demand.Account, RequestCost+demand.BodyBytes)
+		held.processing, err = acquire(c.Processing, ctx, demand.Account, c.getRequestCost()+demand.BodyBytes)
 	}
 	if err != nil {
 		held.releaseAll()

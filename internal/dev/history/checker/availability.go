@@ -13,9 +13,6 @@ import (
 // A node admits at least minRequestLimit concurrent requests. Each bytesPerRequest of new files count as one more.
 const minRequestLimit, bytesPerRequest = 256, 20 << 10
 
-// sheddingDuration is the 3 s for which a node sheds load after a 429, plus an allowance for its timer.
-const sheddingDuration = 3250 * time.Millisecond
-
 // isUnavailable reports a request that got 503 or no answer.
 func isUnavailable(o *operation) bool {
 	return o.IsRetryable() && o.Status != http.StatusTooManyRequests && o.Detail != revokedDetail
@@ -94,8 +91,8 @@ func (x *index) findHandoffEvidence(o *operation) *operation {
 	return nil
 }
 
-// checkNoFalseOverload demands that a node refuses a request only while it has its lowest limit of requests in flight
-// or sheds load after such a refusal, or while files are held back, which to the node is a saturated link, or if its own tenant overloads the link or floods a node.
+// checkNoFalseOverload demands that a node refuses a request only while it has its lowest limit of requests in flight,
+// or while files are held back, which to the node is a saturated link, or if its own tenant overloads the link or floods a node.
 func checkNoFalseOverload(x *index, report reportFunc) {
 	holds := x.listIntervals(history.HoldBulk)
 	operationsByNode := map[string][]*operation{}
@@ -106,13 +103,8 @@ func checkNoFalseOverload(x *index, report reportFunc) {
 		}
 	}
 	for _, operations := range operationsByNode {
-		refusals := slices.DeleteFunc(slices.Clone(operations), func(o *operation) bool { return o.Status != http.StatusTooManyRequests })
-		slices.SortFunc(refusals, func(a, b *operation) int { return cmp.Compare(a.End, b.End) })
-		var sheddingEnd time.Duration
-		for _, o := range refusals {
-			if o.Start < sheddingEnd || mayBeOverloaded(operations, o.Interval) {
-				sheddingEnd = o.End + sheddingDuration
-			} else if !overlapsAny(o.Interval, holds, settleTime) {
+		for _, o := range operations {
+			if o.Status == http.StatusTooManyRequests && !overlapsAny(o.Interval, holds, settleTime) && !mayBeOverloaded(operations, o.Interval) {
 				report("%s, although fewer than %d requests were in flight at that node", o, minRequestLimit)
 			}
 		}

@@ -182,23 +182,7 @@ var legalHistories = []historyCase{
 		}
 		setError(b.readEnvelope("a"), client.CodeOverloaded)
 	}},
-	{"429 of a node that sheds load", func(b *builder, _ *operation) { refuseAfterOverload(b, 3*time.Second) }},
 	{"another tenant gets 404", func(b *builder, _ *operation) {
 		b.addOperation("a", operation{Kind: history.Read, EnvelopeID: testID, Status: http.StatusNotFound, Code: client.CodeNotFound}).Tenant = "other"
 	}},
-}
-
-// refuseAfterOverload adds a 429 of a busy node, and another one after delay, when the node is idle.
-func refuseAfterOverload(b *builder, delay time.Duration) {
-	var reads []*operation
-	for range minRequestLimit {
-		reads = append(reads, b.readEnvelope("a"))
-	}
-	first, second := b.readEnvelope("a"), b.readEnvelope("a")
-	for _, read := range reads {
-		read.End = first.End
-	}
-	second.Interval = history.Interval{Start: first.End + delay, End: first.End + delay + time.Millisecond}
-	setError(first, client.CodeOverloaded)
-	setError(second, client.CodeOverloaded)
 }

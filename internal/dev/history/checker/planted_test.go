@@ -427,7 +427,6 @@ var plantedBugs = map[string][]historyCase{
 		{"429 beside another tenant's flood", func(b *builder, _ *operation) {
 			b.runDuringFault(history.Fault{Kind: history.Flood, Detail: "greedy"}, func() { setError(b.readEnvelope("a"), client.CodeOverloaded) })
 		}},
-		{"429 long after an overload", func(b *builder, _ *operation) { refuseAfterOverload(b, 4*time.Second) }},
 		{"429 of an idle node", func(b *builder, _ *operation) { setError(b.readEnvelope("a"), client.CodeOverloaded) }},
 	},
 	"in_sync_is_true": {
