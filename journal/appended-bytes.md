@@ -60,3 +60,7 @@ In virtual time, with one shard, a rebuild of seven envelopes with 6.3 MB of new
 - Pushes and fetches of owed files for a waiting request, and hedges, send whole files.
 - If two signers extend the same version, a catch-up may guess the first's file as the base of the second's, which then crosses whole.
 - A tenant's 16 searches after a restart, and one in 64 afterwards, do not use the [forwarded crossing](file-routing.md).
+
+## Time and CPU
+
+Not measured.

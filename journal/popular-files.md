@@ -21,3 +21,7 @@ Every signature and read makes a replica read and checksum the document. A check
 A replica gets about one per millisecond at the peak, so few would, and collecting them for longer would delay each. Checks of a file over 1 MiB are shared already.
 In a profile of `bulk` on 2 x 3 nodes at 200 actions/s, all reads of packs, for checks and downloads, were 2.8% of the CPU; socket calls were 18%, pack writes 15%, Raft 13% and the scheduler 13%.
 So neither this cache nor shared checks can triple the highest rate of `bulk`: each signature still writes six whole copies.
+
+## Measurements
+
+In virtual time, 50 downloads at a node that is no replica take 100 messages with file bytes or requests for them, and fewer than 50 with the cache. No time was measured.
