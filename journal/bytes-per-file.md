@@ -3,7 +3,7 @@
 **Problem.** An action of `random` took 10.2 ms of CPU at 600 actions/s on one machine. The roofline is 2.6 ms, and the target was 5.1.
 Per 400 KiB, SHA-256 costs 256 µs, TLS at both ends 357, and a buffered write with its sync 640.
 
-**The target is missed.** The changes below save about 4% on one machine. [Page recycling](page-recycling.md) addresses a further 20% on new VMs.
+**The target is missed.** The changes below save about 4% on one machine. [Page recycling](page-recycling.md) aims at a further 20% on new VMs, but that gain is not shown.
 
 ## Where it goes
 
@@ -45,6 +45,9 @@ per site, `random` at 400 actions/s for 4 s, three alternating runs. The first r
 | All changes, and direct writes | 15.5, 12.6, 12.3 | 47.9, 40.4, 40.2 | 69, 109, 60 |
 
 Each change alone is within the noise, and a p99 over 4 s is about ten actions.
+
+Other sizes had one run each on a busy machine, with files of 4 KiB, 400 KiB, 25 MiB and 256 MiB: no error, and a node's peak memory was 138 MB against 152 before.
+Their speed was not measured on an idle machine.
 
 ## What lost, and wrong guesses
 

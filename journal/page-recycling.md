@@ -29,11 +29,20 @@ because its thread was preempted counts too. The two tables take at most about 1
 | | `pwrite` in the profile | Server cores per node | p50 / p99 ms |
 | --- | --- | --- | --- |
 | Before | 25% | 1.13 | 105 / 198 |
-| Recycled pages | 4% | 0.90 | 99 / 185 |
+| With recycling | 4% | 0.90 | 99 / 185 |
 | Direct writes with a cache in the process, an unsafe prototype | | 0.92 | 102 / 237 |
 
 The first row was also the first run on these VMs. Later runs of other variants without recycling used 0.91 to 1.00 cores, presumably because they
-reused the pages of deleted packs. **So these runs do not separate the gain of recycling from that of a VM that has been used before.**
+reused the pages of deleted packs. The second row's profile has no sample in `fadvise`. **So its gain came from the used VM, and that of recycling is not shown.**
+
+One store on a busy shared machine, 6,000 files of 400 KiB, four alternating runs:
+
+| | System CPU per file, µs | Evicted files of 8,000 |
+| --- | --- | --- |
+| Without recycling | 733, 709, 572, 699 | |
+| With it | 753, 500, 624, 761 | 6,255, 1,075, 3,329, 6,922 |
+
+Pages were cheap there, so the evictions gained nothing. The load alone made enough writes slow.
 
 **Wrong guess.** The first version had no bound by the missed file's age. In the unit test's simulation, with each file read 1 GiB later, the retained length went
 to its maximum, and 11,404 of 100,000 writes took new pages. With the bound, 5,168 do.
