@@ -35,3 +35,24 @@ The commit "Add switches for the designs that reduce thread wakeups" selects eac
 | `p1`, `p2`: one or two processors | A compaction or the collector holds one for 10 ms. |
 | HTTP handlers as coroutines of the loop (`iter.Pull`) | Not built. A switch wakes no thread, but every wait of a request would have to become a yield. |
 | Fewer checks per write | Not built. The inventory write is 0.5% of the CPU, `statfs` 0.9%, `statx` 1.4% and the token 0.3%. The log already writes asynchronously. |
+
+## Timings
+
+`scripts/measure` on 2 x 3 nodes and 32 vCPUs: three alternating runs of 2.5 s, bc4a7b6b without switches against 3ba3fb85. No action failed.
+The changes were not timed alone. All figures are in ms.
+
+| Load | CPU per action before | After | p99 before | After |
+| --- | --- | --- | --- | --- |
+| 4 KiB, 600/s | 4.67, 4.99, 4.71 | 5.01, 4.05, 4.51 | 41, 40, 40 | 41, 39, 41 |
+| 3,000/s | 2.82, 2.63, 2.58 | 2.54, 2.30, 2.42 | 55, 49, 57 | 51, 46, 47 |
+| 12,000/s | 1.58, 1.48, 1.43 | 1.38, 1.41, 1.39 | 661, 110, 123 | 163, 87, 130 |
+| 400 KB, 300/s | 11.6, 10.4, 10.9 | 10.4, 9.5, 9.6 | 45, 43, 43 | 43, 43, 44 |
+
+The gain is 8% at 3,000/s, where the target was half. One run of each other design at that rate, on top of the kept ones:
+
+| | `raw` | `np` | `slack` | `np,p1` | `raw,pass` (passes of 1.5 ms) | `raw,nap` (100 µs of sleep before a wait) |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPU per action | 2.50 | 2.65 | 2.36 | 1.75 | 2.32 | 2.30 |
+| p50 / p99 | 40 / 54 | 42 / 51 | 40 / 48 | 44 / 193 | 41 / 50 | 43 / 50 |
+
+With one processor no hand-off wakes a thread, and an action still costs 1.75 ms. So fewer wake-ups alone are unlikely to reach 1.3 ms.
