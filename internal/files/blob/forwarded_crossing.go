@@ -93,6 +93,7 @@ func (f *crossingForwarder) wrapSink(local *localSink) transfer.Sink {
 		return local
 	}
 	local.stamp.epoch &^= forwardFlag
+	f.peer.peerPins.removeFile(local.key) // serveAwait must not report the confirmation of an earlier upload.
 	partner, err := f.peer.selector.selectPartner(nil)
 	if err != nil || f.peer.links.IsCongested(partner) {
 		return local

@@ -79,6 +79,7 @@ func (r pushRelay) servePush(ctx context.Context, _ ids.NodeID, payload []byte) 
 	case r.isCutFromPeerSite():
 		return nil, errCutFromPeerSite
 	}
+	r.peerPins.removeFile(file.Key) // The caller's upload may be later than that confirmation.
 	pollContext, cancel := context.WithTimeout(ctx, relayPollInterval)
 	defer cancel()
 	if err := r.Push(pollContext, []ids.FileInfo{file}); err == nil || pollContext.Err() == nil || ctx.Err() != nil {
