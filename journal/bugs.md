@@ -272,6 +272,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | GR6 | fixed | `TestSiteThatDetachedBeforeAPowerLossResumes` | [reboot-after-graceful-stop](bugs/reboot-after-graceful-stop.md) |
 | RO1 | fixed | `TestLoneSiteRestoredWithTruncatedAnchorsSealsNothingTwice`, `TestStampDetectsARestore` | [damaged-anchor-stamp](bugs/damaged-anchor-stamp.md) |
 | FS1 | fixed | `TestFenceNamesTheNodesThatMayStillAcknowledge`, `TestFenceWhoseProposalEndsAfterAnAttemptHasUnknownOutcome` | [fence-applies-after-no-quorum](bugs/fence-applies-after-no-quorum.md) |
+| CK1 | fixed | `TestRepeatedUploadIsNotTwoSiteAfterTheOtherSiteIsWiped` | [independent-check-of-the-speed-work](independent-check-of-the-speed-work.md) |
 | FR1 | fixed | `TestNoShardWaitsForAFileOfTwoDeadMachines` | [third-holder](third-holder.md) |
 | FS2 | fixed | `TestPeerTakesOverFromSiteWithSlowDiskAndDeadNode`, `TestSiteIsStalledOnlyAfterMostOfItHasBeenDownForTheDelay` | [slow-disk-and-dead-node](bugs/slow-disk-and-dead-node.md) |
 | FS3 | fixed | `TestRelayedUploadCompletesOnSlowLink` | [relayed-upload-times-out](bugs/relayed-upload-times-out.md) |
