@@ -38,6 +38,12 @@ The client was told of two sites while one held the file. Nothing was lost. The 
 
 An upload, a forwarder and a relay now each drop the file's cached confirmation first. Removing the cache would add a round trip to steps that name a file just uploaded.
 
+## CK2: the last owed files wait for a minute
+
+Two rebuilds of seven nodes on `3cacf6a9` stalled, on a machine with more runnable threads than cores. One owed 5 files of 3 MB after 27 s and ended after 71 s. The other had not ended after 63 s.
+Two on the last code took 6 and 8 s, and the only one on `04f48ff` 7 s. Seed 9102 owed 2 files for 51 s. The cause is open.
+After the unfinished rebuild the script wiped the other site too, which is outside the guarantees. The status reported 2 lost files.
+
 ## Changed tests
 
 | Test | Verdict |
