@@ -79,3 +79,5 @@ At 100 Mbit/s, where files took 280 ms, the p99 of views was 393 ms with the gat
 | Ship the entry beside the home's commit | 2 hops for every action | Staged records with the sender's Raft term, which a later term replaces. A `Takeover` adopts entries that the home may never have committed. |
 
 The last three change the protocol's rules and need the model first. All five together would leave 4 hops, against the relay's 2.
+
+These changes were counted in virtual time. They have no timing or CPU figure of their own.
