@@ -63,4 +63,13 @@ In virtual time, with one shard, a rebuild of seven envelopes with 6.3 MB of new
 
 ## Time and CPU
 
-Not measured.
+One machine with 32 cores, 2 x 3 nodes, an unlimited link, 300 actions/s for 4 s, three alternating runs. "Off" is the same program without this feature and the [cache](popular-files.md).
+
+| Workload | p99 of `create_sign` in ms, off | On | CPU per action in ms, off | On |
+| --- | --- | --- | --- | --- |
+| `signed` | 96, 95, 71 | 88, 102, 93 | 19.5, 13.8, 13.0 | 13.6, 15.3, 15.4 |
+| `bulk` | 72, 71, 71 | 70, 70, 72 | 10.9, 9.0, 10.1 | 9.2, 9.5, 9.4 |
+| `random` | 43, 161, 46 | 45, 45, 1,306 | 10.7, 12.2, 11.6 | 10.9, 10.9, 11.7 |
+
+These short runs show no gain in time or CPU, and do not exclude a cost for `signed`. In the run with 1,306 ms, 15 actions failed. Its views were as slow and its reads were not,
+as in the run with 161 ms, which suggests a stall of the shared disk. That was not confirmed.

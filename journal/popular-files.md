@@ -24,4 +24,13 @@ So neither this cache nor shared checks can triple the highest rate of `bulk`: e
 
 ## Measurements
 
-In virtual time, 50 downloads at a node that is no replica take 100 messages with file bytes or requests for them, and fewer than 50 with the cache. No time was measured.
+In virtual time, 50 downloads at a node that is no replica take 100 messages with file bytes or requests for them, and fewer than 50 with the cache.
+
+`serafin bench files --random-nodes --concurrency 16`, 4,800 downloads of 400 KiB, 2 x 8 nodes on one machine with 32 cores, three alternating runs:
+
+| | Downloads/s without the cache | With it | p99 in ms without | With |
+| --- | --- | --- | --- | --- |
+| 400 files | 7,372, 6,993, 6,945 | 7,209, 7,573, 7,160 | 4.7, 5.2, 5.2 | 4.8, 4.6, 4.9 |
+| One file | 7,596, 7,463, 7,475 | 13,401, 14,309, 12,067 | 4.6, 4.4, 4.4 | 3.2, 2.9, 3.0 |
+
+On one machine the nodes share all cores and have no network limit, so one file was no slower even without the cache.
