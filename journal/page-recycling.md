@@ -4,6 +4,8 @@
 400 KB, on the one goroutine that commits all files. On a machine that has run for hours it is 4 to 5%. A node that writes 54 MB/s fills
 16 GiB with page cache in five minutes, and the hypervisor must supply each page at its first use. A hypervisor that takes free pages back repeats that cost.
 
+**Choice.** Removed, because it showed no gain. Commit bc92631 has it.
+
 ## Design
 
 `pack.pageRecycler` evicts older written files with `POSIX_FADV_DONTNEED`, 4 MiB at a time. The next writes reuse those pages.

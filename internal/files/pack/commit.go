@@ -203,7 +203,6 @@ func (c *committer) applyAccepted(logEnd location, byteCount int64, err error) e
 			c.store.index.packs.markUntrackedCopy(r.previous.pack)
 		case r.kind != kindDelete && err == nil:
 			r.superseded = c.store.index.applyRecord(&r.header, r.location, r.previous)
-			c.recyclePages(&r.logRecord)
 		}
 	}
 	if err != nil {
@@ -211,12 +210,4 @@ func (c *committer) applyAccepted(logEnd location, byteCount int64, err error) e
 	}
 	c.checkpointer.advanceLog(logEnd, byteCount)
 	return c.store.disk.getFatalError()
-}
-
-// recyclePages passes the copy that record has made durable to the pageRecycler, and starts the evictions that are due.
-func (c *committer) recyclePages(record *logRecord) {
-	written := indexedFile{record.key, entry{}.applyRecord(&record.header, record.location)}
-	if victims := c.store.disk.pages.addFile(written); len(victims) > 0 {
-		c.backgroundTasks.Go(func() { c.store.files.recyclePages(victims) })
-	}
 }

@@ -41,7 +41,6 @@ type disk struct {
 	fs         vfs.FS
 	directory  string
 	onFatal    func(error)
-	pages      *pageRecycler
 	fatalError atomic.Pointer[error]
 	// chargedBytes is the total length of the running writes of RunChargedWrite.
 	chargedBytes atomic.Int64

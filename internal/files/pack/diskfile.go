@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -69,11 +68,9 @@ func (f *diskFile) writeBytes(data []byte, offset int64) error {
 	if err := f.checkAttached(offset); err != nil {
 		return err
 	}
-	startTime := time.Now()
 	if _, err := f.WriteAt(data, offset); err != nil {
 		return describeWriteError(f.path, err)
 	}
-	f.disk.pages.recordWrite(len(data), time.Since(startTime))
 	return nil
 }
 

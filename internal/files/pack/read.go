@@ -37,7 +37,6 @@ func (s *Store) VerifyForRequest(key ids.FileKey, startTime time.Time) (Info, er
 	if err != nil {
 		return Info{}, err
 	}
-	s.disk.pages.recordRead(e)
 	return s.describeEntry(e), nil
 }
 
@@ -54,7 +53,6 @@ func (s *Store) ReadChunk(key ids.FileKey, chunkIndex int) (iobuffer.Shared, Inf
 	if err != nil {
 		return iobuffer.Shared{}, Info{}, err
 	}
-	s.disk.pages.recordRead(e)
 	return result, s.describeEntry(e), nil
 }
 

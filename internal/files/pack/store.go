@@ -150,9 +150,6 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 		writebackSlots: make(chan struct{}, writebackCount),
 	}
 	s.SetPutGuard(func(_ ids.FileKey, verify func() error) error { return verify() })
-	if d.pages, err = newPageRecycler(); err != nil {
-		return nil, err
-	}
 	if s.files, err = newFileCache(d, limits.cachedFileCount); err != nil {
 		return nil, err
 	}
