@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"syscall"
@@ -52,7 +53,10 @@ func runChild(t *testing.T, test func(t *testing.T)) (string, error) {
 	child.Env = append(os.Environ(), childVariable+"="+t.Name(), "TMPDIR="+directory,
 		logDirectoryVariable+"=", "GOMAXPROCS=1", "GOGC=50", "GODEBUG=tracebacklabels=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0")
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// The kernel sends Pdeathsig when the forking thread exits. Unlocked, this thread could end with a process of a local cluster.
+	runtime.LockOSThread()
 	output, err := child.CombinedOutput()
+	runtime.UnlockOSThread()
 	if destination := os.Getenv(logDirectoryVariable); err != nil && destination != "" {
 		destination = filepath.Join(destination, fmt.Sprint(t.Name(), "-", child.ProcessState.Pid()))
 		t.Logf("copy the log and any saved history to %s: error %v", destination, os.CopyFS(destination, os.DirFS(directory)))
