@@ -134,9 +134,15 @@ func newChecksumCollision(file testFile) testFile {
 	return testFile{ids.FileInfo{Key: ids.NewFileKey(testTenant, sha256.Sum256(data)), Size: file.Size}, data}
 }
 
+// With more than three nodes, the partner reads most files from another node of its site.
 func TestDrainStoresTheRightBytesWhateverTheBase(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 3)
+	t.Run("three nodes", func(t *testing.T) { requireDrainWithBases(t, 3) })
+	t.Run("twelve nodes", func(t *testing.T) { requireDrainWithBases(t, 12) })
+}
+
+func requireDrainWithBases(t *testing.T, nodeCount int) {
+	c := newTestCluster(t, nodeCount)
 	c.waitForAuthority()
 	source, destination := c.getNode(ids.SiteA, 1), c.getNode(ids.SiteB, 1)
 	for _, size := range []int{100_000, 1_200_000} {

@@ -40,3 +40,15 @@ func (p knownPrefix) joinChunk(rest []byte) iobuffer.Shared {
 	chunk.AppendPart(iobuffer.Shared{Data: rest})
 	return chunk.TakePrefix(chunk.Size)
 }
+
+// runWithoutPrefixes lets a node read whole chunks for another reader, the content of whose prefixes it lacks.
+func runWithoutPrefixes(reads []*chunkRead, readChunks func()) {
+	prefixes := make([]knownPrefix, len(reads))
+	for index, read := range reads {
+		prefixes[index], read.prefix = read.prefix, knownPrefix{}
+	}
+	readChunks()
+	for index, read := range reads {
+		read.prefix = prefixes[index]
+	}
+}
