@@ -40,7 +40,7 @@ safe. A signal handler for `SIGCONT` was rejected: it would pass the emulation a
 Such an action [waits for a comparison](bugs/time-after-suspension.md) that starts after its arrival. Rounds ran one at a time, so the comparison took one or two round trips, and the leader polled it every 50 ms.
 Now rounds start 4 ms apart and finish in that order, their end wakes the leader, and a signature's comparison starts with its [announcement](serial-path.md), before its files arrive.
 
-Mean added latency of 24 overlapping signatures, in virtual time with a round trip of 30 ms (`TestClockComparisonTakesOneRoundTripBesideTheLocalCopies`):
+Mean added latency of 24 overlapping signatures, in virtual time with a round trip of 30 ms (`TestClockComparisonTakesOneRoundTrip`):
 
 | Delay inside a site | Before, home / away | After |
 | --- | --- | --- |
@@ -60,3 +60,7 @@ has no evidence until a reply from outside arrives, the time is hashed into the 
 That window now includes the rest of the upload, up to the 1 s for which an announcement lasts. The request's JSON, with the hashes of its files, precedes the comparison.
 
 **Cost.** A node starts up to 250 rounds of six calls per second instead of 33, and at most one per action.
+
+**The overlap with the upload is removed;** `51fe0f78` has it. A [review](review-of-the-read-paths.md) found that stopped clocks also measure the 1 s of an announcement. An upload that spanned a
+pause of the whole site could thus be accepted long after `expires_at`, which `04f48ff` refuses. The comparison again starts when the leader gets the action, so it adds one round trip at any local delay.
+The test's bound rose by that delay.

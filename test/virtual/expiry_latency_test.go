@@ -32,14 +32,14 @@ func measureSignatures(t *testing.T, s *scenario.Scenario, site string, expiryTi
 	return mean
 }
 
-func TestClockComparisonTakesOneRoundTripBesideTheLocalCopies(t *testing.T) {
+func TestClockComparisonTakesOneRoundTrip(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		for _, delay := range []time.Duration{time.Microsecond, hopDelay} {
 			s.ApplyFaults("delay a a "+delay.String(), "delay b b "+delay.String())
 			for _, site := range history.Sites {
 				without, with := measureSignatures(t, s, site, time.Time{}), measureSignatures(t, s, site, time.Now().Add(24*time.Hour).Truncate(time.Second))
 				t.Logf("site %s, local delay %s: %s without expires_at, %s with it", site, delay, without, with)
-				assert.Less(t, with-without, linkRoundTrip+2*time.Millisecond-delay)
+				assert.Less(t, with-without, linkRoundTrip+2*time.Millisecond)
 			}
 		}
 	}, withOneShard, scenario.WithoutCleanup)

@@ -25,8 +25,6 @@ type earlyCheck struct {
 	intactKeys map[ids.FileKey]bool
 	// onFinished is nil unless an operation waits for the call.
 	onFinished func()
-	// clockComparison began with an announced check, and becomes that of its operation. It may be nil.
-	clockComparison <-chan struct{}
 }
 
 func (l *leadership) startEarlyCheck(files []ids.FileInfo) *earlyCheck {
@@ -97,8 +95,7 @@ func (r *Replica) PrepareSignature(key ids.EnvelopeKey, stepType envelope.StepTy
 		return
 	}
 	files := getStepFiles(key, target.steps)
-	check := l.startEarlyCheck(files)
-	l.announcedChecks.checks[announcementID], check.clockComparison = check, l.requestClockComparison(target)
+	l.announcedChecks.checks[announcementID] = l.startEarlyCheck(files)
 	if target.state.IsCompletedBy(&envelope.Request{Type: stepType}) {
 		l.environment.PrefetchPins(files)
 	}
