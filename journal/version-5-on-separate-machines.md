@@ -39,3 +39,51 @@ Faults at `66852cb`, 500 actions/s with retries, one run each. The healthy p99 o
 | One node's network is capped at 200 Mbit/s | 2.4 s | It was degraded after 3.4 s, and the p99 was 204 to 391 ms from then on |
 | A site goes silent | 1.5 s | |
 | It returns after 15 s | 4.4 s | A p99 of 600 to 3,400 ms for 12 s, mostly in `confirmation`, and then about 330 |
+
+## Variants at `69a5631c`
+
+One run each at 750 actions/s, in this order, on other machines. *Routed* clients send a file to a node that stores it.
+
+| Program | Clients | Latency | Server's cores | MB/s |
+| --- | --- | --- | --- | --- |
+| As committed | Routed | 105 / 198 | 1.13 | 65 |
+| BBR restarts every second | Routed | 82 / 163 | 0.91 | 59 |
+| Relay, worst generator | Random | 81 / 113 | 0.41 | 66 |
+| As committed | Random | 86 / 217 | 1.00 | 85 |
+| A replica forwards the file | Random | 84 / 201 | 0.93 | 75 |
+| Recycled pages | Routed | 99 / 185 | 0.90 | 61 |
+| Direct writes, an unsafe prototype | Routed | 102 / 237 | 0.92 | 64 |
+| Appends to all followers at once | Routed | 100 / 242 | 0.92 | 62 |
+| `04f48ff` | Random | 93 / 230 | 0.86 | 75 |
+
+I released the machines before I had checked the copy of the repeats, and lost their generators' results. The servers' mean of `local_copies` was 31 and 19 ms as committed,
+21 and 17 with the restart of BBR, and 20 and 24 with Reno.
+
+**Wrong guess: `pwrite` is the largest cost.** It is so only in the first run on a new machine, probably because the host then maps its memory. With recycled pages it still had 25% in a first run,
+and 4.5% in a later one. So the recycling is removed, and the first rows of both tables overstate the CPU time.
+
+## After the first speed work
+
+`138978dd`, three alternating runs after a discarded first one (119 / 220, 1.07 cores). No action failed, and no answer was wrong.
+
+| Program | Latency | Download | Server's cores | MB/s |
+| --- | --- | --- | --- | --- |
+| `04f48ff` | 106 / 235, 107 / 272, 110 / 185 | 27 / 111, 33 / 148, 35 / 88 | 0.85, 0.85, 0.89 | 75 |
+| Routed clients | 103 / 216, 85 / 168, 109 / 224 | 11 / 45, 10 / 37, 11 / 69 | 0.84, 0.79, 0.86 | 59 |
+| Random nodes | 111 / 233, 105 / 189, 99 / 198 | 22 / 106, 22 / 70, 18 / 67 | 0.91, 0.88, 0.84 | 73 |
+| Relay, worst generator | 80 / 134, 78 / 126, 80 / 151 | | 0.43 | 67 |
+
+**The latency of actions and the CPU time are within the noise of `04f48ff`,** now with five replicas and a third holder of each new file. With routed clients the mean action spends 22 to 29 ms in local copies,
+11 to 15 in the commit and 45 to 52 in the confirmation, in series. The first equals the distance to the relay, so the [step must overlap its copies](serial-path.md). The slowest 1% wait 51 to 89 ms at the gate.
+
+Faults at 750 actions/s with retries, one run each. No action failed. The healthy p99 of a second was 140 to 250 ms.
+
+| Fault | Longest wait | Then |
+| --- | --- | --- |
+| One node's network is capped at 200 Mbit/s | 1.15 s | 150 to 221 ms from 2 s on |
+| A site goes silent | 1.42 s | |
+| It returns after 15 s | **8.0 s** | All nodes answered 429 for processors and disks. The p99 was 2.3 to 6.1 s for 6 s, and 270 to 1,250 ms for the remaining 23 s |
+
+That return (SR1) is worse than the earlier one, which had two thirds of the load, and no run of `04f48ff` stands beside it. It may be a regression: the [larger push window](site-return.md) sends more at once.
+
+The wait of 1.1 s is not explained. One healthy run had a wait of 1.05 s, with one TCP timeout and no repeated SYN; other runs had such timeouts and no such wait.
