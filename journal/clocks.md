@@ -63,4 +63,4 @@ That window now includes the rest of the upload, up to the 1 s for which an anno
 
 **The overlap with the upload is removed;** `51fe0f78` has it. A [review](review-of-the-read-paths.md) found that stopped clocks also measure the 1 s of an announcement. An upload that spanned a
 pause of the whole site could thus be accepted long after `expires_at`, which `04f48ff` refuses. The comparison again starts when the leader gets the action, so it adds one round trip at any local delay.
-The test's bound rose by that delay.
+The test now allows the round trip plus one local hop, because its two means differed by up to 32.4 ms with hops of 6 ms.

@@ -39,7 +39,8 @@ func TestClockComparisonTakesOneRoundTrip(t *testing.T) {
 			for _, site := range history.Sites {
 				without, with := measureSignatures(t, s, site, time.Time{}), measureSignatures(t, s, site, time.Now().Add(24*time.Hour).Truncate(time.Second))
 				t.Logf("site %s, local delay %s: %s without expires_at, %s with it", site, delay, without, with)
-				assert.Less(t, with-without, linkRoundTrip+2*time.Millisecond)
+				// The two means differ by a part of a local hop, since the requests go to random nodes.
+				assert.Less(t, with-without, linkRoundTrip+2*time.Millisecond+delay)
 			}
 		}
 	}, withOneShard, scenario.WithoutCleanup)
