@@ -15,7 +15,7 @@ From [the brief](../BRIEF.md), [the API](../docs/api.md) and [the guarantees](..
 ## Method
 
 Besides `serafin check`, it used the Python recorder of the [earlier checks](independent-check-of-version-5.md), which shares no code with the project. That gained files of 300 KB to 2 MB,
-signatures that extend the previous file, `?envelope=`, session reads and `Prefer: return=representation`. Each of its runs had 197 to 367 such files, of which 126 to 252 were extensions.
+signatures that extend the previous file, `?envelope=`, session reads and `Prefer: return=representation`. Each of its runs had 141 to 367 such files, of which 66 to 252 were extensions.
 
 | Commit | Recorder | Nodes per site | Faults | Operations | Fault count | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -26,8 +26,11 @@ signatures that extend the previous file, `?envelope=`, session reads and `Prefe
 | `04f48ff` to `60d1e1f4` | Python | 7 | rolling upgrade with site kills, a cut and a wiped node | 7,295 | 21 | 0 |
 | `3cacf6a9` | Python | 7 | slow, stopped or wiped nodes | 13,543 | 10 | 0; 7 timing warnings: a slow node counted as down |
 | `3cacf6a9` | Python | 7 | power losses beside other outages; ended with `site recover` | 13,860 | 13 | 0; 10 timing warnings: 503 from recovering shards |
+| `4d7f9933` | `serafin check`, seeds 9201 and 9202 | 3 | all | 93,390 | 64 | 0 |
+| `4d7f9933` | Python | 7 | nodes, sites, link, witness and modes | 8,769 | 49 | 0 |
+| `4d7f9933` | `serafin bench --retries --audit`: `signed` with and without `--random-nodes`, `bulk`, `random` | 7 | two kills, a pause, a cut | 796 actions | 4 | 0 |
 
-A further script on `3cacf6a9` wiped a site and killed a node of the other during signatures with extended files. All 903 `two_site` steps and files of the four wipes that began in sync were exact at the survivor.
+A further script on `3cacf6a9` wiped a site and killed a node of the other during signatures with extended files. All 903 `two_site` steps and files of the four wipes that began in sync were exact at the survivor, as were 1,207 of four on `4d7f9933`.
 A purged popular file never answered 200 after its site's first 404.
 
 ## CK1: a false `two_site` for a repeated upload
@@ -41,7 +44,8 @@ An upload, a forwarder and a relay now each drop the file's cached confirmation 
 ## CK2: the last owed files wait for a minute
 
 Two rebuilds of seven nodes on `3cacf6a9` stalled, on a machine with more runnable threads than cores. One owed 5 files of 3 MB after 27 s and ended after 71 s. The other had not ended after 63 s.
-Two on the last code took 6 and 8 s, and the only one on `04f48ff` 7 s. Seed 9102 owed 2 files for 51 s. The cause is open.
+Four on `4d7f9933`, which has no fix for it, took 6 to 9 s, and the only one on `04f48ff` 7 s. Seed 9102 owed 2 files for 51 s. The cause is not proven.
+The floor of the pacer is 68 kB/s per node, at which 3 MB take the 44 s that were seen. So it probably took scheduling delay for a queue on the link.
 After the unfinished rebuild the script wiped the other site too, which is outside the guarantees. The status reported 2 lost files.
 
 ## Changed tests
@@ -57,6 +61,7 @@ After the unfinished rebuild the script wiped the other site too, which is outsi
 
 ## Not tried
 
-- `serafin bench` with `--audit`, and so client file routing under faults.
+- High rates: no run exceeded 120 tasks per second outside bursts and floods.
+- The upgrade and the damaged copies on the last code.
 - Full disks, overload, clock faults, a capped link, and the loss of unsynced writes.
 - A review of predicted steps, the doubt rules, the restore watermark and the event loop. Only the runs cover them.
