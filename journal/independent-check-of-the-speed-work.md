@@ -29,6 +29,7 @@ signatures that extend the previous file, `?envelope=`, session reads and `Prefe
 | `4d7f9933` | `serafin check`, seeds 9201 and 9202 | 3 | all | 93,390 | 64 | 0 |
 | `4d7f9933` | Python | 7 | nodes, sites, link, witness and modes | 8,769 | 49 | 0 |
 | `4d7f9933` | `serafin bench --retries --audit`: `signed` with and without `--random-nodes`, `bulk`, `random` | 7 | two kills, a pause, a cut | 796 actions | 4 | 0 |
+| `1a497f8f` | `serafin check`, seeds 9102 and 9301 | 7 | all | 65,889 | 41 | 0; 13 requests were silent for up to 1.6 s without a fault |
 
 A further script on `3cacf6a9` wiped a site and killed a node of the other during signatures with extended files. All 903 `two_site` steps and files of the four wipes that began in sync were exact at the survivor, as were 1,207 of four on `4d7f9933`.
 A purged popular file never answered 200 after its site's first 404.
@@ -44,8 +45,9 @@ An upload, a forwarder and a relay now each drop the file's cached confirmation 
 ## CK2: the last owed files wait for a minute
 
 Two rebuilds of seven nodes on `3cacf6a9` stalled, on a machine with more runnable threads than cores. One owed 5 files of 3 MB after 27 s and ended after 71 s. The other had not ended after 63 s.
-Four on `4d7f9933`, which has no fix for it, took 6 to 9 s, and the only one on `04f48ff` 7 s. Seed 9102 owed 2 files for 51 s. The cause is not proven.
-The floor of the pacer is 68 kB/s per node, at which 3 MB take the 44 s that were seen. So it probably took scheduling delay for a queue on the link.
+Four on `4d7f9933`, which has no fix for it, took 6 to 9 s, and the only one on `04f48ff` 7 s. Seed 9102 owed 2 files for 51 s.
+The checker's guess was the pacer's floor of 68 kB/s, at which 3 MB take the 44 s that were seen. But CI stalled too, and showed a bug: a partner that does not store a file passed the puller's prefix on to the replica.
+With the fix, `1a497f8f`, four rebuilds took 18, 9, 11 and 6 s. Four had also passed without it, so the evidence for the fix is its unit test.
 After the unfinished rebuild the script wiped the other site too, which is outside the guarantees. The status reported 2 lost files.
 
 ## Changed tests
