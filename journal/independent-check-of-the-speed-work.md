@@ -67,3 +67,8 @@ After the unfinished rebuild the script wiped the other site too, which is outsi
 - The upgrade and the damaged copies on the last code.
 - Full disks, overload, clock faults, a capped link, and the loss of unsynced writes.
 - A review of predicted steps, the doubt rules, the restore watermark and the event loop. Only the runs cover them.
+
+## CK3: no recovery on starved cores
+
+Before the fix of CK2, eight copies of seed 4 of `TestCheckCommandRepeatsSeeds` shared eight cores, at `--rate 150`, and the test suite then started beside them. None recovered in its 200 s, and two reached
+the checker's limit of two minutes. One of these still owed a file. The other was `in_sync`, but reported `steps_lost` at both sites and missing copies. Neither had another violation. The cause is open.
