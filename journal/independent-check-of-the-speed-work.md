@@ -4,7 +4,7 @@ A model that wrote none of the commits after `66852cb` recorded requests and ans
 
 ## Promises
 
-From [the brief](../BRIEF.md), [the API](../docs/api.md) and [the guarantees](../docs/guarantees.md):
+From the brief, [the API](../docs/api.md) and [the guarantees](../docs/guarantees.md):
 
 - A `two_site` write and its files survive the loss of either site, and that receipt needs the other site's answer. A `single_site` write survives the loss of a machine.
 - Downloads are exact. A referenced file stays at both sites, and a purged one goes.
