@@ -99,3 +99,8 @@ the node more than its cap, 13 to 15 of its 30 requests failed in place of 13 to
 - Files over 1 MiB get no hedged crossing or copy. A crossing has one hedge, whose partner can be slow too.
 - Before the gate fetches a file, it still waits for the answer of a slow node of the list.
 - A hedge arrives about 80 ms after a timely file would have, so it cannot shorten a wait of 41 to 74 ms at the gate. Only spare partners can, and only separate machines can show by how much.
+
+## A test that needed a full link
+
+`TestEveryTimeLimitIsEnforced` provokes a 429 to show that the checker reports it. With spare partners its 40 uploads of 1 MiB provoked none in 12 of 32 runs.
+It now sends 120, with the same assertion, and passed 48 of 48 runs. Nobody else has reviewed this change.

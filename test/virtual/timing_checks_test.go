@@ -51,9 +51,10 @@ var timingViolations = map[string]func(*testing.T, *scenario.Scenario){
 	"no_false_overload": func(_ *testing.T, s *scenario.Scenario) {
 		s.ApplyFaults("hold bulk")
 		var senders sync.WaitGroup
-		for range 40 {
+		// A node refuses an upload only once 16 MiB are pending toward each of its three partners.
+		for range 120 {
 			senders.Go(func() { s.SendOnce("a1", s.NewUpload(history.NewFile(1<<20))) })
-			time.Sleep(50 * time.Millisecond)
+			time.Sleep(15 * time.Millisecond)
 		}
 		senders.Wait()
 	},
