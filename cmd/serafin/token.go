@@ -22,7 +22,7 @@ func newTokenCommand() *cobra.Command {
 	var claims auth.Claims
 	var lifetime time.Duration
 	command := &cobra.Command{
-		Use:   "token --dir OPERATOR_DIR (--tenant NAME | --operator [--read-only])",
+		Use:   "token --dir OPERATOR_DIR (--tenant NAME [--scope LIST] | --operator [--read-only])",
 		Short: "Issue, inspect or revoke a bearer token",
 		Long:  "Prints a new bearer token for a tenant or an operator. Its id, which revokes it, goes to standard error.",
 		Args:  cobra.NoArgs,
@@ -30,7 +30,13 @@ func newTokenCommand() *cobra.Command {
 	directory := command.Flags().String("dir", "", "operator directory from init, or the directory of a dev cluster (required)")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	cobra.CheckErr(command.MarkFlagDirname("dir"))
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	scopeList := command.Flags().String("scope", auth.DefaultScopes.String(), "permissions of a tenant's token: a comma-separated subset of "+auth.AllScopes.String())
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if !claims.IsOperator {
+			if claims.Scopes, err = auth.ParseScopes(*scopeList); err != nil {
+				return fmt.Errorf("--scope: %w", err)
+			}
+		}
 		token, err := provision.IssueToken(admin.FindOperatorDirectory(*directory), claims, lifetime)
 		if err != nil {
 			return err
@@ -47,6 +53,7 @@ func newTokenCommand() *cobra.Command {
 	flags.DurationVar(&lifetime, "lifetime", defaultTokenLifetime, "time until the token expires")
 	command.MarkFlagsOneRequired("tenant", "operator")
 	command.MarkFlagsMutuallyExclusive("tenant", "operator")
+	command.MarkFlagsMutuallyExclusive("scope", "operator")
 	command.AddCommand(newTokenInspectCommand(), newTokenRevokeCommand())
 	return command
 }
@@ -69,10 +76,10 @@ func printTokenInfo(output io.Writer, token string, isJSON bool) error {
 	if err != nil {
 		return err
 	}
-	expiryTime, bearer := info.ExpiresAt.UTC().Format(time.RFC3339), "tenant="+strconv.Quote(info.TenantName)
+	expiryTime, bearer := info.ExpiresAt.UTC().Format(time.RFC3339), "tenant="+strconv.Quote(info.TenantName)+" scope="+info.Scopes.String()
 	if isJSON {
 		return printJSONLine(output, map[string]any{
-			"id": info.ID, "key_id": info.KeyID, "tenant": info.TenantName, "operator": info.IsOperator, "read_only": info.IsReadOnly, "expires_at": expiryTime,
+			"id": info.ID, "key_id": info.KeyID, "tenant": info.TenantName, "scopes": info.Scopes.ListNames(), "operator": info.IsOperator, "read_only": info.IsReadOnly, "expires_at": expiryTime,
 		})
 	}
 	if info.IsOperator {

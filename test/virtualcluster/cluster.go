@@ -20,6 +20,7 @@ import (
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/dev/devcluster"
+	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/test/memnet"
 )
 
@@ -61,7 +62,7 @@ func Start(t *testing.T, options devcluster.Options, hostCount int) *Cluster {
 		Machines: listMachines(cmp.Or(options.NodesPerSite, config.MinNodesPerSite), hostCount), ShardCount: cmp.Or(options.ShardCount, defaultShardCount),
 		FileGracePeriod: cmp.Or(options.FileGracePeriod, config.DefaultFileGracePeriod), GCInterval: cmp.Or(options.GCInterval, config.DefaultGCInterval),
 		ReplaceAfter: options.ReplaceAfter, TrustsAnchorAfterReboot: options.TrustsAnchorAfterReboot,
-		TenantNames: []string{"demo", "other"}, TokenLifetime: tokenLifetime,
+		TenantNames: []string{"demo", "other"}, TokenScopes: auth.AllScopes, TokenLifetime: tokenLifetime,
 	})
 	require.NoError(t, err)
 	for _, settings := range layout.Processes {

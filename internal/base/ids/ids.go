@@ -110,6 +110,9 @@ func NewTenant(name string) Tenant {
 	return Tenant(digest[:])
 }
 
+// AuditTenant owns the records of the audit log, which are envelopes without files. No token can name it, because its name is not UTF-8.
+var AuditTenant = NewTenant("\xffaudit")
+
 // Hash is a SHA-256 digest.
 type Hash [sha256.Size]byte
 

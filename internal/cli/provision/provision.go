@@ -40,7 +40,9 @@ type Options struct {
 	ReplaceAfter                time.Duration
 	TrustsAnchorAfterReboot     bool
 	// TenantNames lists the tenants that get a token.
-	TenantNames   []string
+	TenantNames []string
+	// TokenScopes defaults to auth.DefaultScopes.
+	TokenScopes   auth.Scopes
 	TokenLifetime time.Duration
 	// IsBehindTLSProxy disables TLS on the API ports.
 	IsBehindTLSProxy bool
@@ -96,7 +98,7 @@ func newClusterFile(layout *Layout, keys *secrets, options Options) (*clusterfil
 		return nil, err
 	}
 	for _, name := range options.TenantNames {
-		if file.Tokens[name], err = signToken(keys.tokenKey, auth.Claims{TenantName: name}, options.TokenLifetime); err != nil {
+		if file.Tokens[name], err = signToken(keys.tokenKey, auth.Claims{TenantName: name, Scopes: cmp.Or(options.TokenScopes, auth.DefaultScopes)}, options.TokenLifetime); err != nil {
 			return nil, err
 		}
 	}

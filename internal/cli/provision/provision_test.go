@@ -58,13 +58,16 @@ func TestTokensAndCertificatesWork(t *testing.T) {
 	directory, process, file := createAndLoad(t, newOptions(t, machineList))
 	require.Equal(t, []string{"https://store.example:443", "https://192.0.2.2:7100", "https://[2001:db8::3]:7100"}, file.GetURLs("a"))
 	requireTrustedAPI(t, process, file)
-	laterToken, err := IssueToken(filepath.Join(directory, OperatorDirectoryName), auth.Claims{TenantName: "later"}, time.Hour)
+	laterToken, err := IssueToken(filepath.Join(directory, OperatorDirectoryName), auth.Claims{TenantName: "later", Scopes: auth.DefaultScopes}, time.Hour)
 	require.NoError(t, err)
 	for token, expected := range map[string]auth.Identity{
-		file.Tokens["demo"]: {Tenant: ids.NewTenant("demo")}, laterToken: {Tenant: ids.NewTenant("later")}, file.OperatorToken: {IsOperator: true},
+		file.Tokens["demo"]: {TenantName: "demo", Tenant: ids.NewTenant("demo"), Scopes: auth.DefaultScopes},
+		laterToken:          {TenantName: "later", Tenant: ids.NewTenant("later"), Scopes: auth.DefaultScopes},
+		file.OperatorToken:  {IsOperator: true},
 	} {
 		identity, err := auth.NewVerifier(process.TokenKeys).VerifyToken(token)
 		require.NoError(t, err)
+		expected.TokenID = identity.TokenID
 		require.Equal(t, expected, identity)
 	}
 	_, err = config.LoadProcess(filepath.Join(directory, "witness"))

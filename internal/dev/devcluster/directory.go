@@ -16,6 +16,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/domain/auth"
 )
 
 const (
@@ -85,6 +86,7 @@ func prepareLayout(options *Options, ports *portReservations) (*provision.Layout
 		ReplaceAfter:            options.ReplaceAfter,
 		TrustsAnchorAfterReboot: options.TrustsAnchorAfterReboot,
 		TenantNames:             tenantNames,
+		TokenScopes:             auth.AllScopes,
 		TokenLifetime:           tokenLifetime,
 	})
 }

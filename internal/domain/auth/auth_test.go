@@ -22,6 +22,9 @@ func newKeyAndVerifier(tb testing.TB) (jose.JSONWebKey, *Verifier) {
 
 func issueForOneHour(tb testing.TB, key jose.JSONWebKey, claims Claims) string {
 	claims.ExpiresAt = time.Now().Add(time.Hour)
+	if !claims.IsOperator && claims.Scopes == 0 {
+		claims.Scopes = DefaultScopes
+	}
 	token, err := IssueToken(key, claims)
 	require.NoError(tb, err)
 	return token
@@ -29,19 +32,22 @@ func issueForOneHour(tb testing.TB, key jose.JSONWebKey, claims Claims) string {
 
 func TestTokenCarriesIdentityUntilExpiry(t *testing.T) {
 	for claims, expected := range map[Claims]Identity{
-		{TenantName: "demo"}: {Tenant: ids.NewTenant("demo")},
+		{TenantName: "demo"}: {TenantName: "demo", Tenant: ids.NewTenant("demo"), Scopes: DefaultScopes},
 		{IsOperator: true}:   {IsOperator: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			key, verifier := newKeyAndVerifier(t)
 			token := issueForOneHour(t, key, claims)
+			info, err := InspectToken(token)
+			require.NoError(t, err)
+			expected.TokenID = info.ID
 			for range 2 {
 				identity, err := verifier.VerifyToken(token)
 				require.NoError(t, err)
 				require.Equal(t, expected, identity)
 				time.Sleep(30 * time.Minute)
 			}
-			_, err := verifier.VerifyToken(token)
+			_, err = verifier.VerifyToken(token)
 			require.ErrorContains(t, err, "expired")
 		})
 	}
@@ -55,7 +61,7 @@ func TestInvalidTokensAreRejected(t *testing.T) {
 	signPayload := func(role, subject, audienceName string, expiry *jwt.NumericDate) string {
 		signer, err := jose.NewSigner(jose.SigningKey{Algorithm: jose.EdDSA, Key: key}, nil)
 		require.NoError(t, err)
-		token, err := jwt.Signed(signer).Claims(payload{jwt.Claims{Subject: subject, Audience: jwt.Audience{audienceName}, Expiry: expiry}, role}).Serialize()
+		token, err := jwt.Signed(signer).Claims(payload{Claims: jwt.Claims{Subject: subject, Audience: jwt.Audience{audienceName}, Expiry: expiry}, Role: role}).Serialize()
 		require.NoError(t, err)
 		return token
 	}

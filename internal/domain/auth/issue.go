@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -21,7 +22,9 @@ const (
 	roleTenant   = "tenant"
 	roleOperator = "operator"
 	// roleReadOnly is a role of its own, so that a program that does not know it rejects the token.
-	roleReadOnly        = "operator_read_only"
+	roleReadOnly = "operator_read_only"
+	// roleScopedTenant is a tenant that lacks one of implicitScopes, for the same reason.
+	roleScopedTenant    = "tenant_scoped"
 	maxTenantNameLength = 255
 )
 
@@ -34,6 +37,8 @@ func IsTokenID(text string) bool { return tokenIDPattern.MatchString(text) }
 // Claims describes a token to issue. Exactly one of TenantName and IsOperator is set.
 type Claims struct {
 	TenantName string
+	// Scopes is empty exactly for an operator.
+	Scopes     Scopes
 	IsOperator bool
 	// IsReadOnly restricts an operator to monitoring.
 	IsReadOnly bool
@@ -44,10 +49,19 @@ type Claims struct {
 type payload struct {
 	jwt.Claims
 	Role string `json:"role"`
+	// Scope has space-separated names, as in RFC 8693.
+	Scope string `json:"scope,omitempty"`
 }
 
 func (p payload) getClaims() Claims {
-	return Claims{TenantName: p.Subject, IsOperator: p.Role == roleOperator || p.Role == roleReadOnly, IsReadOnly: p.Role == roleReadOnly, ExpiresAt: p.Expiry.Time()}
+	claims := Claims{TenantName: p.Subject, IsOperator: p.Role == roleOperator || p.Role == roleReadOnly, IsReadOnly: p.Role == roleReadOnly, ExpiresAt: p.Expiry.Time()}
+	for name := range strings.FieldsSeq(p.Scope) {
+		claims.Scopes |= findScope(name)
+	}
+	if p.Role == roleTenant && p.Scope == "" {
+		claims.Scopes = implicitScopes
+	}
+	return claims
 }
 
 func (c Claims) getRole() string {
@@ -56,6 +70,8 @@ func (c Claims) getRole() string {
 		return roleReadOnly
 	case c.IsOperator:
 		return roleOperator
+	case c.Scopes&implicitScopes != implicitScopes:
+		return roleScopedTenant
 	}
 	return roleTenant
 }
@@ -72,6 +88,8 @@ func (c Claims) validate() error {
 		return fmt.Errorf("tenant name %.40q is not UTF-8 of at most %d bytes", c.TenantName, maxTenantNameLength)
 	case c.ExpiresAt.IsZero():
 		return errors.New("token has no expiry time")
+	case c.IsOperator != (c.Scopes == 0):
+		return errors.New("a tenant's token needs a scope, and an operator's token cannot have one")
 	}
 	return nil
 }
@@ -113,6 +131,7 @@ func signClaims(key jose.SigningKey, claims Claims) (string, error) {
 	content := payload{
 		Claims: jwt.Claims{ID: rand.Text(), Subject: claims.TenantName, Audience: jwt.Audience{audience}, Expiry: jwt.NewNumericDate(claims.ExpiresAt)},
 		Role:   claims.getRole(),
+		Scope:  strings.Join(claims.Scopes.ListNames(), " "),
 	}
 	return jwt.Signed(signer).Claims(content).Serialize()
 }

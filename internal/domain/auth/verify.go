@@ -24,7 +24,11 @@ const (
 
 // Identity is the bearer of a valid token. An operator is not a tenant: its Tenant is zero.
 type Identity struct {
+	// TokenID is the id that `serafin token` prints.
+	TokenID    string
+	TenantName string
 	Tenant     ids.Tenant
+	Scopes     Scopes
 	IsOperator bool
 	// IsReadOnly restricts an operator to monitoring, and IsAuthority to the changes of keys.
 	IsReadOnly, IsAuthority bool
@@ -115,7 +119,7 @@ func (p *policy) checkToken(token string, authorityKeys []crypto.PublicKey) (ver
 	}
 	claims := content.getClaims()
 	if !content.Audience.Contains(audience) || content.Role != claims.getRole() {
-		return verifiedToken{}, fmt.Errorf("token needs audience %q and role %q, %q or %q", audience, roleTenant, roleOperator, roleReadOnly)
+		return verifiedToken{}, fmt.Errorf("token needs audience %q and role %q, %q, %q or %q", audience, roleTenant, roleScopedTenant, roleOperator, roleReadOnly)
 	}
 	if p.revokedIDs[content.ID] {
 		return verifiedToken{}, fmt.Errorf("token with id %s is revoked", content.ID)
@@ -123,7 +127,7 @@ func (p *policy) checkToken(token string, authorityKeys []crypto.PublicKey) (ver
 	if err := claims.validate(); err != nil {
 		return verifiedToken{}, err
 	}
-	identity := Identity{IsOperator: claims.IsOperator, IsReadOnly: claims.IsReadOnly, IsAuthority: isAuthority}
+	identity := Identity{TokenID: content.ID, TenantName: claims.TenantName, Scopes: claims.Scopes, IsOperator: claims.IsOperator, IsReadOnly: claims.IsReadOnly, IsAuthority: isAuthority}
 	if !claims.IsOperator {
 		identity.Tenant = ids.NewTenant(claims.TenantName)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/domain/storeapi"
 )
@@ -28,7 +29,7 @@ func (c *call) createEnvelope() error {
 		return err
 	}
 	c.hasSubmittedWrite = true
-	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, staged, storeapi.WriteOptions{PeerAttempt: peerAttempt, IncludesRecord: prefersRepresentation(c.exchange)})
+	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, staged, storeapi.WriteOptions{PeerAttempt: peerAttempt, IncludesRecord: c.includesRecord()})
 	if err != nil {
 		return err
 	}
@@ -47,12 +48,17 @@ func (c *call) applyAction() error {
 		return err
 	}
 	c.hasSubmittedWrite = true
-	receipt, err := c.Store.ApplyAction(c.ctx, key, request, staged, storeapi.WriteOptions{IncludesRecord: prefersRepresentation(c.exchange)})
+	receipt, err := c.Store.ApplyAction(c.ctx, key, request, staged, storeapi.WriteOptions{IncludesRecord: c.includesRecord()})
 	if err != nil {
 		return err
 	}
 	c.writeReceipt(http.StatusOK, receipt)
 	return nil
+}
+
+// includesRecord reports whether the client requests the record with its receipt, and may read it.
+func (c *call) includesRecord() bool {
+	return c.identity.Scopes.HasAny(auth.ScopeRead) && prefersRepresentation(c.exchange)
 }
 
 func (c *call) getEnvelope() error {

@@ -17,6 +17,7 @@ type Route struct {
 	Access  Access
 	// Handlers maps HTTP methods to handlers. GET also serves HEAD.
 	Handlers map[string]Handler
+	Policies Policies
 }
 
 // Handler serves one method of a Route. It returns an error only if it has written nothing; the
@@ -25,7 +26,7 @@ type Route struct {
 type Handler func(http.ResponseWriter, *http.Request) error
 
 func (r Route) toInternalRoute() route {
-	converted := route{pattern: r.Pattern, access: r.Access, operations: operations{}}
+	converted := route{pattern: r.Pattern, access: r.Access, operations: operations{}, policies: r.Policies}
 	for method, handle := range r.Handlers {
 		converted.operations[method] = func(c *call) error { return c.runStandardHandler(handle) }
 	}

@@ -67,6 +67,7 @@ type fixture struct {
 	dial                                   dialFunc
 	address, baseURL                       string
 	tenantToken, otherToken, operatorToken string
+	issueToken                             func(tenantName string, scopes auth.Scopes) string
 }
 
 // newFixture returns a fixture that the test can adjust before startServer.
@@ -75,8 +76,8 @@ func newFixture(t testing.TB) *fixture {
 	require.NoError(t, err)
 	sealer, err := envelope.NewSealer(key)
 	require.NoError(t, err)
-	issueToken := func(tenantName string) string {
-		token, err := auth.IssueToken(key, auth.Claims{TenantName: tenantName, IsOperator: tenantName == "", ExpiresAt: time.Now().Add(time.Hour)})
+	issueToken := func(tenantName string, scopes auth.Scopes) string {
+		token, err := auth.IssueToken(key, auth.Claims{TenantName: tenantName, Scopes: scopes, IsOperator: tenantName == "", ExpiresAt: time.Now().Add(time.Hour)})
 		require.NoError(t, err)
 		return token
 	}
@@ -86,7 +87,7 @@ func newFixture(t testing.TB) *fixture {
 	keys := jose.JSONWebKeySet{Keys: []jose.JSONWebKey{key}}
 	return &fixture{
 		t: t, store: store, limits: defaultLimits, options: Options{Store: store, Verifier: auth.NewVerifier(keys), GetSealKeys: func() jose.JSONWebKeySet { return keys }},
-		tenantToken: issueToken("demo"), otherToken: issueToken("other"), operatorToken: issueToken(""), dial: new(net.Dialer).DialContext,
+		tenantToken: issueToken("demo", auth.AllScopes), otherToken: issueToken("other", auth.AllScopes), operatorToken: issueToken("", 0), issueToken: issueToken, dial: new(net.Dialer).DialContext,
 	}
 }
 

@@ -34,7 +34,7 @@ func NewStartupServer(options Options, getError func() error) *httpserver.Server
 // every other path with refusal.
 func NewHealthServer(tlsConfig *tls.Config, refusal error) *httpserver.Server {
 	refuse := func(http.ResponseWriter, *http.Request) error { return refusal }
-	anyPath := Route{"/{path...}", AccessPublic, map[string]Handler{http.MethodGet: refuse, http.MethodPost: refuse, http.MethodPut: refuse, http.MethodDelete: refuse, http.MethodOptions: refuse}}
+	anyPath := Route{Pattern: "/{path...}", Access: AccessPublic, Handlers: map[string]Handler{http.MethodGet: refuse, http.MethodPost: refuse, http.MethodPut: refuse, http.MethodDelete: refuse, http.MethodOptions: refuse}}
 	s := newServer(Options{TLSConfig: tlsConfig, Routes: []Route{anyPath}}, defaultLimits)
 	s.routes = slices.DeleteFunc(s.routes, func(r compiledRoute) bool { return r.pattern != "/healthz" && r.pattern != anyPath.Pattern })
 	return s.http
