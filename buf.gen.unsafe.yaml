@@ -2,7 +2,7 @@
 version: v2
 inputs:
   - directory: .
-    paths: [internal/records/crosssite, internal/domain/envelope, internal/records/shard]
+    paths: [internal/records/crosssite, internal/domain/envelope, internal/domain/backupapi, internal/records/shard]
 plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: .

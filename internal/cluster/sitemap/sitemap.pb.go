@@ -107,8 +107,10 @@ type MapRecord struct {
 	VersionBeforeRestart uint64 `protobuf:"varint,30,opt,name=version_before_restart,json=versionBeforeRestart,proto3" json:"version_before_restart,omitempty"`
 	// The site has fenced itself because its shards had no quorum.
 	IsFencedForQuorums bool `protobuf:"varint,31,opt,name=is_fenced_for_quorums,json=isFencedForQuorums,proto3" json:"is_fenced_for_quorums,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Since cluster version 5: when the last complete backup began, or 0.
+	BackupTimeUnixMicro int64 `protobuf:"varint,340,opt,name=backup_time_unix_micro,json=backupTimeUnixMicro,proto3" json:"backup_time_unix_micro,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MapRecord) Reset() {
@@ -265,6 +267,13 @@ func (x *MapRecord) GetIsFencedForQuorums() bool {
 		return x.IsFencedForQuorums
 	}
 	return false
+}
+
+func (x *MapRecord) GetBackupTimeUnixMicro() int64 {
+	if x != nil {
+		return x.BackupTimeUnixMicro
+	}
+	return 0
 }
 
 type MemberRecord struct {
@@ -1568,7 +1577,7 @@ var File_internal_cluster_sitemap_sitemap_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\xba\x06\n" +
+	"&internal/cluster/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\xf0\x06\n" +
 	"\tMapRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbootstrap_id\x18\x02 \x01(\x06R\vbootstrapId\x12\x18\n" +
@@ -1588,7 +1597,8 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\ainvited\x18\x15 \x03(\v2 .serafin.sitemap.v1.MemberRecordR\ainvited\x12#\n" +
 	"\rremoved_nodes\x18\x16 \x03(\rR\fremovedNodes\x124\n" +
 	"\x16version_before_restart\x18\x1e \x01(\x04R\x14versionBeforeRestart\x121\n" +
-	"\x15is_fenced_for_quorums\x18\x1f \x01(\bR\x12isFencedForQuorums\"\xf5\x02\n" +
+	"\x15is_fenced_for_quorums\x18\x1f \x01(\bR\x12isFencedForQuorums\x124\n" +
+	"\x16backup_time_unix_micro\x18\xd4\x02 \x01(\x03R\x13backupTimeUnixMicro\"\xf5\x02\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x12\n" +

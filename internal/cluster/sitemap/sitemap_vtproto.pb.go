@@ -49,6 +49,13 @@ func (m *MapRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupTimeUnixMicro != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupTimeUnixMicro))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IsFencedForQuorums {
 		i--
 		if m.IsFencedForQuorums {
@@ -1619,6 +1626,9 @@ func (m *MapRecord) SizeVT() (n int) {
 	if m.IsFencedForQuorums {
 		n += 3
 	}
+	if m.BackupTimeUnixMicro != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupTimeUnixMicro))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2629,6 +2639,25 @@ func (m *MapRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFencedForQuorums = bool(v != 0)
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupTimeUnixMicro", wireType)
+			}
+			m.BackupTimeUnixMicro = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupTimeUnixMicro |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,6 +36,10 @@ const (
 	AddSealKey Kind = "add_seal_key"
 	// ActivateSealKey selects the key whose kid is ID for new seals. The highest Sequence wins.
 	ActivateSealKey Kind = "activate_seal_key"
+	// ImportSealKey publishes the public key Key of another cluster, whose envelopes are restored. It needs cluster version 5.
+	ImportSealKey Kind = "import_seal_key"
+	// SetRestore starts the full restore of the repository ID, or ends it if ID is empty. The highest Sequence wins. It needs cluster version 5.
+	SetRestore Kind = "set_restore"
 )
 
 // Change is one operation of an operator. It is idempotent.
@@ -56,7 +60,7 @@ func (c Change) validate() error {
 	}
 	var isValid bool
 	switch c.Kind {
-	case AddTokenKey:
+	case AddTokenKey, ImportSealKey:
 		_, isValid = key.(ed25519.PublicKey)
 	case AddSealKey:
 		_, isValid = key.(ed25519.PrivateKey)
@@ -66,6 +70,8 @@ func (c Change) validate() error {
 		isValid = auth.IsTokenID(c.ID)
 	case ActivateSealKey:
 		isValid = c.ID != "" && c.Sequence > 0
+	case SetRestore:
+		isValid = c.Sequence > 0
 	}
 	if !isValid {
 		return fmt.Errorf("change of kind %.40q is unknown, or has an invalid key, id or sequence", c.Kind)

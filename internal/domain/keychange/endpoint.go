@@ -30,6 +30,8 @@ type Summary struct {
 	CurrentSealKeyID   string   `json:"current_seal_key_id"`
 	// TokenKeySequence is the Change.Sequence of NewestTokenKeyID.
 	TokenKeySequence int `json:"token_key_sequence,omitempty"`
+	// RestoringRepositoryID is empty unless a full restore is unfinished.
+	RestoringRepositoryID string `json:"restoring_repository_id,omitempty"`
 	// Certificate is in DER form. A node without one cannot decrypt a change.
 	Certificate []byte `json:"certificate,omitempty"`
 }
@@ -43,7 +45,9 @@ func (s *Summary) ShowsChange(change Change) bool {
 		return slices.Contains(s.RetiredTokenKeyIDs, change.ID)
 	case RevokeToken:
 		return slices.Contains(s.RevokedTokenIDs, change.ID)
-	case AddSealKey:
+	case SetRestore:
+		return s.RestoringRepositoryID == change.ID
+	case AddSealKey, ImportSealKey:
 		return slices.Contains(s.SealKeyIDs, change.Key.KeyID)
 	case ActivateSealKey:
 		return s.CurrentSealKeyID == change.ID

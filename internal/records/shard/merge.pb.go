@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
+	backupapi "serafin.example/store/internal/domain/backupapi"
 	sync "sync"
 	unsafe "unsafe"
 )
@@ -626,8 +627,10 @@ type MergeRequest struct {
 	IsSourceUnmerged    bool   `protobuf:"varint,12,opt,name=is_source_unmerged,json=isSourceUnmerged,proto3" json:"is_source_unmerged,omitempty"`
 	// No client has a receipt for the create in steps. If its key has another envelope, the home only answers with has_other_id.
 	IsCreateUnacknowledged bool `protobuf:"varint,13,opt,name=is_create_unacknowledged,json=isCreateUnacknowledged,proto3" json:"is_create_unacknowledged,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// With MERGE_ACTION_DESCRIBE, asks for a page of envelopes instead of the Description. It needs cluster version 5.
+	ScanRequest   *backupapi.ScanRequest `protobuf:"bytes,340,opt,name=scan_request,json=scanRequest,proto3" json:"scan_request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MergeRequest) Reset() {
@@ -758,6 +761,13 @@ func (x *MergeRequest) GetIsCreateUnacknowledged() bool {
 	return false
 }
 
+func (x *MergeRequest) GetScanRequest() *backupapi.ScanRequest {
+	if x != nil {
+		return x.ScanRequest
+	}
+	return nil
+}
+
 type MergeResult struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Comparison  *Comparison            `protobuf:"bytes,1,opt,name=comparison,proto3" json:"comparison,omitempty"`
@@ -769,7 +779,8 @@ type MergeResult struct {
 	// The report that was acknowledged.
 	Loss *LossReport `protobuf:"bytes,6,opt,name=loss,proto3" json:"loss,omitempty"`
 	// The home lacks the omitted steps of a forwarded request, and has done nothing.
-	NeedsAllSteps bool `protobuf:"varint,30,opt,name=needs_all_steps,json=needsAllSteps,proto3" json:"needs_all_steps,omitempty"`
+	NeedsAllSteps bool                `protobuf:"varint,30,opt,name=needs_all_steps,json=needsAllSteps,proto3" json:"needs_all_steps,omitempty"`
+	ScanPage      *backupapi.ScanPage `protobuf:"bytes,340,opt,name=scan_page,json=scanPage,proto3" json:"scan_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,6 +855,13 @@ func (x *MergeResult) GetNeedsAllSteps() bool {
 		return x.NeedsAllSteps
 	}
 	return false
+}
+
+func (x *MergeResult) GetScanPage() *backupapi.ScanPage {
+	if x != nil {
+		return x.ScanPage
+	}
+	return nil
 }
 
 type Description struct {
@@ -1071,7 +1089,7 @@ var File_internal_records_shard_merge_proto protoreflect.FileDescriptor
 
 const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/records/shard/merge.proto\x12\x10serafin.shard.v1\"\xf5\x01\n" +
+	"\"internal/records/shard/merge.proto\x12\x10serafin.shard.v1\x1a&internal/domain/backupapi/backup.proto\"\xf5\x01\n" +
 	"\n" +
 	"LossReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
@@ -1106,7 +1124,7 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12 \n" +
 	"\fis_next_hash\x18\x04 \x01(\bR\n" +
-	"isNextHash\"\xf3\x04\n" +
+	"isNextHash\"\xb7\x05\n" +
 	"\fMergeRequest\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.serafin.shard.v1.MergeActionR\x06action\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12,\n" +
@@ -1124,7 +1142,8 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\vsource_node\x18\v \x01(\rR\n" +
 	"sourceNode\x12,\n" +
 	"\x12is_source_unmerged\x18\f \x01(\bR\x10isSourceUnmerged\x128\n" +
-	"\x18is_create_unacknowledged\x18\r \x01(\bR\x16isCreateUnacknowledged\"\x9d\x02\n" +
+	"\x18is_create_unacknowledged\x18\r \x01(\bR\x16isCreateUnacknowledged\x12B\n" +
+	"\fscan_request\x18\xd4\x02 \x01(\v2\x1e.serafin.backup.v1.ScanRequestR\vscanRequest\"\xd8\x02\n" +
 	"\vMergeResult\x12<\n" +
 	"\n" +
 	"comparison\x18\x01 \x01(\v2\x1c.serafin.shard.v1.ComparisonR\n" +
@@ -1134,7 +1153,8 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"forkedKeys\x12\x14\n" +
 	"\x05steps\x18\x04 \x03(\fR\x05steps\x120\n" +
 	"\x04loss\x18\x06 \x01(\v2\x1c.serafin.shard.v1.LossReportR\x04loss\x12&\n" +
-	"\x0fneeds_all_steps\x18\x1e \x01(\bR\rneedsAllSteps\"\x82\x03\n" +
+	"\x0fneeds_all_steps\x18\x1e \x01(\bR\rneedsAllSteps\x129\n" +
+	"\tscan_page\x18\xd4\x02 \x01(\v2\x1b.serafin.backup.v1.ScanPageR\bscanPage\"\x82\x03\n" +
 	"\vDescription\x120\n" +
 	"\x04loss\x18\x01 \x01(\v2\x1c.serafin.shard.v1.LossReportR\x04loss\x12!\n" +
 	"\flog_position\x18\x02 \x01(\x04R\vlogPosition\x12I\n" +
@@ -1194,18 +1214,20 @@ func file_internal_records_shard_merge_proto_rawDescGZIP() []byte {
 var file_internal_records_shard_merge_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_records_shard_merge_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_records_shard_merge_proto_goTypes = []any{
-	(AmendmentKind)(0),   // 0: serafin.shard.v1.AmendmentKind
-	(MergeAction)(0),     // 1: serafin.shard.v1.MergeAction
-	(*LossReport)(nil),   // 2: serafin.shard.v1.LossReport
-	(*LossScope)(nil),    // 3: serafin.shard.v1.LossScope
-	(*ForkTotals)(nil),   // 4: serafin.shard.v1.ForkTotals
-	(*Restoration)(nil),  // 5: serafin.shard.v1.Restoration
-	(*Amendment)(nil),    // 6: serafin.shard.v1.Amendment
-	(*LogPoint)(nil),     // 7: serafin.shard.v1.LogPoint
-	(*MergeRequest)(nil), // 8: serafin.shard.v1.MergeRequest
-	(*MergeResult)(nil),  // 9: serafin.shard.v1.MergeResult
-	(*Description)(nil),  // 10: serafin.shard.v1.Description
-	(*Comparison)(nil),   // 11: serafin.shard.v1.Comparison
+	(AmendmentKind)(0),            // 0: serafin.shard.v1.AmendmentKind
+	(MergeAction)(0),              // 1: serafin.shard.v1.MergeAction
+	(*LossReport)(nil),            // 2: serafin.shard.v1.LossReport
+	(*LossScope)(nil),             // 3: serafin.shard.v1.LossScope
+	(*ForkTotals)(nil),            // 4: serafin.shard.v1.ForkTotals
+	(*Restoration)(nil),           // 5: serafin.shard.v1.Restoration
+	(*Amendment)(nil),             // 6: serafin.shard.v1.Amendment
+	(*LogPoint)(nil),              // 7: serafin.shard.v1.LogPoint
+	(*MergeRequest)(nil),          // 8: serafin.shard.v1.MergeRequest
+	(*MergeResult)(nil),           // 9: serafin.shard.v1.MergeResult
+	(*Description)(nil),           // 10: serafin.shard.v1.Description
+	(*Comparison)(nil),            // 11: serafin.shard.v1.Comparison
+	(*backupapi.ScanRequest)(nil), // 12: serafin.backup.v1.ScanRequest
+	(*backupapi.ScanPage)(nil),    // 13: serafin.backup.v1.ScanPage
 }
 var file_internal_records_shard_merge_proto_depIdxs = []int32{
 	3,  // 0: serafin.shard.v1.LossReport.scope:type_name -> serafin.shard.v1.LossScope
@@ -1213,17 +1235,19 @@ var file_internal_records_shard_merge_proto_depIdxs = []int32{
 	0,  // 2: serafin.shard.v1.Amendment.kind:type_name -> serafin.shard.v1.AmendmentKind
 	1,  // 3: serafin.shard.v1.MergeRequest.action:type_name -> serafin.shard.v1.MergeAction
 	7,  // 4: serafin.shard.v1.MergeRequest.checkpoints:type_name -> serafin.shard.v1.LogPoint
-	11, // 5: serafin.shard.v1.MergeResult.comparison:type_name -> serafin.shard.v1.Comparison
-	10, // 6: serafin.shard.v1.MergeResult.description:type_name -> serafin.shard.v1.Description
-	2,  // 7: serafin.shard.v1.MergeResult.loss:type_name -> serafin.shard.v1.LossReport
-	2,  // 8: serafin.shard.v1.Description.loss:type_name -> serafin.shard.v1.LossReport
-	7,  // 9: serafin.shard.v1.Description.shared_checkpoints:type_name -> serafin.shard.v1.LogPoint
-	7,  // 10: serafin.shard.v1.Description.takeovers:type_name -> serafin.shard.v1.LogPoint
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 5: serafin.shard.v1.MergeRequest.scan_request:type_name -> serafin.backup.v1.ScanRequest
+	11, // 6: serafin.shard.v1.MergeResult.comparison:type_name -> serafin.shard.v1.Comparison
+	10, // 7: serafin.shard.v1.MergeResult.description:type_name -> serafin.shard.v1.Description
+	2,  // 8: serafin.shard.v1.MergeResult.loss:type_name -> serafin.shard.v1.LossReport
+	13, // 9: serafin.shard.v1.MergeResult.scan_page:type_name -> serafin.backup.v1.ScanPage
+	2,  // 10: serafin.shard.v1.Description.loss:type_name -> serafin.shard.v1.LossReport
+	7,  // 11: serafin.shard.v1.Description.shared_checkpoints:type_name -> serafin.shard.v1.LogPoint
+	7,  // 12: serafin.shard.v1.Description.takeovers:type_name -> serafin.shard.v1.LogPoint
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_records_shard_merge_proto_init() }

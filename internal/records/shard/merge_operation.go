@@ -38,6 +38,8 @@ type mergeOperation struct {
 func (e mergeOperation) evaluateRequest() {
 	evaluator, o, m := e.evaluator, e.operation, e.evaluator.machine
 	switch request := o.MergeRequest; {
+	case request.ScanRequest != nil:
+		e.evaluateScan(request.ScanRequest)
 	case request.Action == MergeAction_MERGE_ACTION_DESCRIBE:
 		if evaluator.ensureLeadership(o) {
 			e.answerWhenFinal(&MergeResult{Description: m.describeShard(request.Checkpoints)})

@@ -55,7 +55,7 @@ func (e *Exchanger) getSummary(writer http.ResponseWriter, _ *http.Request) erro
 		ChangeCount: len(current.changes), TokenKeyIDs: listKeyIDs(current.tokenKeys), NewestTokenKeyID: current.newestTokenKeyID,
 		RetiredTokenKeyIDs: listMembers(current.retiredTokenKeyIDs), TokenKeySequence: current.newestTokenKeySequence,
 		RevokedTokenIDs: listMembers(current.revokedIDs), SealKeyIDs: listKeyIDs(current.sealKeys), CurrentSealKeyID: e.GetKeyID(),
-		Certificate: e.Ring.options.Certificate.Certificate[0],
+		Certificate: e.Ring.options.Certificate.Certificate[0], RestoringRepositoryID: current.restore.ID,
 	})
 }
 

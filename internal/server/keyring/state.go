@@ -34,12 +34,15 @@ type state struct {
 	newestTokenKeyID       string
 	newestTokenKeySequence int
 	sealer                 *envelope.Sealer
+	// restore is the latest change of kind SetRestore.
+	restore keychange.Change
 }
 
 func computeState(initial InitialKeys, changes map[keychange.Digest]keychange.SignedChange) (_ *state, err error) {
 	s := &state{changes: changes, retiredTokenKeyIDs: map[string]bool{}, revokedIDs: map[string]bool{}}
 	tokenKeys, sealKeys := slices.Clone(initial.TokenKeys.Keys), slices.Clone(initial.SealKeys.Keys)
 	privateSealKeys := map[string]jose.JSONWebKey{initial.SealKey.KeyID: initial.SealKey}
+	var importedSealKeys []jose.JSONWebKey
 	activations := []keychange.Change{{ID: initial.SealKey.KeyID}}
 	tokenKeySequences, minTokenKeySequence, hash := map[string]int{}, 0, sha256.New()
 	for _, id := range slices.SortedFunc(maps.Keys(changes), func(a, b keychange.Digest) int { return bytes.Compare(a[:], b[:]) }) {
@@ -62,6 +65,12 @@ func computeState(initial InitialKeys, changes map[keychange.Digest]keychange.Si
 			s.revokedIDs[change.ID] = true
 		case keychange.AddSealKey:
 			sealKeys, privateSealKeys[change.Key.KeyID] = append(sealKeys, change.Key.Public()), *change.Key
+		case keychange.ImportSealKey:
+			importedSealKeys = append(importedSealKeys, *change.Key)
+		case keychange.SetRestore:
+			if change.Sequence > s.restore.Sequence {
+				s.restore = change.Change
+			}
 		case keychange.ActivateSealKey:
 			activations = append(activations, change.Change)
 		}
@@ -73,7 +82,7 @@ func computeState(initial InitialKeys, changes map[keychange.Digest]keychange.Si
 		}
 	}
 	s.tokenKeys = newKeySet(slices.DeleteFunc(tokenKeys, func(key jose.JSONWebKey) bool { return s.retiredTokenKeyIDs[key.KeyID] }))
-	s.sealKeys = newKeySet(sealKeys)
+	s.sealKeys = newKeySet(append(sealKeys, importedSealKeys...))
 	// An activation has no effect until its key has arrived.
 	activations = slices.DeleteFunc(activations, func(change keychange.Change) bool { return privateSealKeys[change.ID].Key == nil })
 	latest := slices.MaxFunc(activations, func(a, b keychange.Change) int {
