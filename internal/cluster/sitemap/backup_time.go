@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// GetBootstrapID returns a value that changes when the whole site starts on empty disks.
+func (m *Map) GetBootstrapID() uint64 { return m.record.BootstrapId }
+
 // GetBackupTime returns when the last complete backup began, or the zero time.
 func (m *Map) GetBackupTime() time.Time {
 	if m.record.BackupTimeUnixMicro == 0 {

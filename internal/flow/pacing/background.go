@@ -3,6 +3,7 @@ package pacing
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -43,6 +44,8 @@ type BackgroundBudget struct {
 	// throttle charges a backlog by its size, because its elapsed time is mostly that of the link.
 	throttle     *Throttle
 	throttleTurn *semaphore.Weighted
+
+	liveStepUnixNano atomic.Int64
 
 	mutex sync.Mutex
 	// owedListEndTime is when the reads of owed lists have been paid for.

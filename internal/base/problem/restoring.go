@@ -1,0 +1,4 @@
+package problem
+
+// ReasonRestoring means that a full restore from a backup is unfinished.
+const ReasonRestoring Reason = "restoring"

@@ -1,0 +1,71 @@
+package adminapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/flow/pacing"
+	"serafin.example/store/internal/server/api"
+)
+
+const (
+	// maxBackupRequestCount bounds the buffers of a node, because operators pass no admission control.
+	maxBackupRequestCount = 256
+	// maxPacingDelay keeps a response within the client's timeout.
+	maxPacingDelay = 5 * time.Second
+)
+
+// BackupPacer slows backups and restores down while the node has live traffic. It is safe for concurrent use.
+type BackupPacer struct {
+	background   *pacing.BackgroundBudget
+	requestSlots *semaphore.Weighted
+}
+
+// NewBackupPacer returns a pacer that charges requests to background.
+func NewBackupPacer(background *pacing.BackgroundBudget) *BackupPacer {
+	return &BackupPacer{background: background, requestSlots: semaphore.NewWeighted(maxBackupRequestCount)}
+}
+
+func (p *BackupPacer) limitRequests(handle api.Handler) api.Handler {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		if !p.requestSlots.TryAcquire(1) {
+			return problem.Errorf(problem.Overloaded, "this node has %d requests of backups and restores in progress", maxBackupRequestCount)
+		}
+		defer p.requestSlots.Release(1)
+		return handle(writer, request)
+	}
+}
+
+// paceRead charges the elapsed time of handle, and delays the end of the response.
+func (p *BackupPacer) paceRead(handle api.Handler) api.Handler {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		startTime := time.Now()
+		err := handle(writer, request)
+		if err == nil {
+			p.waitForBudget(request.Context(), func(ctx context.Context) error {
+				return p.background.ChargeWork(ctx, pacing.WeightRepair, time.Since(startTime))
+			})
+		}
+		return err
+	}
+}
+
+// paceUpload charges an upload by its size, because its elapsed time is mostly that of the link.
+func (p *BackupPacer) paceUpload(ctx context.Context, size int64) {
+	p.waitForBudget(ctx, func(ctx context.Context) error {
+		return p.background.WaitForBytes(ctx, int(size)+pacing.BytesPerFileCost)
+	})
+}
+
+func (p *BackupPacer) waitForBudget(ctx context.Context, wait func(context.Context) error) {
+	if p.background.HasLiveSteps() {
+		ctx, cancel := context.WithTimeout(ctx, maxPacingDelay)
+		defer cancel()
+		_ = watchdog.RunUntimed(ctx, func() error { return wait(ctx) }) // The request has succeeded either way.
+	}
+}

@@ -1,0 +1,21 @@
+package node
+
+import (
+	"serafin.example/store/internal/domain/backupapi"
+	"serafin.example/store/internal/server/adminapi"
+	"serafin.example/store/internal/server/api"
+)
+
+func (n *node) getBackupRoutes() []api.Route {
+	server := &adminapi.BackupServer{
+		Store: n.coordinator.Load(), Pacer: adminapi.NewBackupPacer(n.background),
+		GetClusterVersion: n.process.ClusterVersion.GetActive, RecordBackupTime: n.siteMap.RecordBackupTime,
+		DescribeCluster: func() backupapi.Cluster {
+			return backupapi.Cluster{
+				ID: n.process.ID, ShardCount: n.process.ShardCount, SealKeys: n.keys.GetSealKeys(), Time: n.clock.GuessTime().UTC(),
+				RestoringRepositoryID: n.keys.GetRestoringRepositoryID(),
+			}
+		},
+	}
+	return server.GetRoutes()
+}
