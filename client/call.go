@@ -37,6 +37,8 @@ type call struct {
 	method, path, query string
 	idempotencyKey      string
 	body                requestBody
+	// holdsRevision, unless empty, is the condition of a release.
+	holdsRevision string
 	// fileHash, unless nil, is that of the largest file that the call moves.
 	fileHash *Hash
 	// extraIdleTimeout is added to the time for which a responsive node may move no bytes.
@@ -230,6 +232,7 @@ func (c *Client) buildRequest(ctx context.Context, target *node, call *call) *ht
 	setHeader("Authorization", c.authorization)
 	setHeader("Idempotency-Key", call.idempotencyKey)
 	setHeader("Content-Type", call.body.contentType)
+	setHeader(holdsRevisionHeaderName, call.holdsRevision)
 	if call.isCreate {
 		setHeader(otherSiteHeaderName, c.strictMode.getOtherSiteValue(call.outcome.includesOtherSite(target.site)))
 	}

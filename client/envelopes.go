@@ -126,12 +126,7 @@ func (c *Client) PurgeEnvelope(ctx context.Context, envelopeID string) error {
 	if err != nil {
 		return err
 	}
-	purge := &call{method: http.MethodDelete, path: path}
-	err = c.trackWrite(purge, func() error { return c.send(ctx, purge) })
-	if !purge.outcome.isUnknown {
-		return errors.Unwrap(err)
-	}
-	return err
+	return c.sendUnkeyedWrite(ctx, &call{method: http.MethodDelete, path: path})
 }
 
 func getEnvelopePath(envelopeID string) (string, error) {

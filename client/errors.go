@@ -35,6 +35,8 @@ const (
 	CodeVersionConflict      Code = "version_conflict"
 	CodeInvalidTransition    Code = "invalid_transition"
 	CodePurged               Code = "purged"
+	CodeRetained             Code = "retained"
+	CodeQuotaExceeded        Code = "quota_exceeded"
 	CodeTooLarge             Code = "too_large"
 	CodeRangeNotSatisfiable  Code = "range_not_satisfiable"
 	CodeFileNotFound         Code = "file_not_found"

@@ -21,7 +21,7 @@ func addApplicationCommands(root *cobra.Command) {
 	root.AddGroup(group)
 	commands := append([]*cobra.Command{
 		newSendCommand(), newBulkSendCommand(), newGetCommand(), newListCommand(), newFeedCommand(), newDownloadCommand(),
-		newExportCommand(), newVerifyCommand(), newPublicKeysCommand(), newPurgeCommand(),
+		newExportCommand(), newVerifyCommand(), newPublicKeysCommand(), newPurgeCommand(), newHoldCommand(),
 	}, newActionCommands()...)
 	for _, command := range commands {
 		command.GroupID = group.ID

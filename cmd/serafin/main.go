@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newInitCommand(),
 		newTokenCommand(),
+		newTenantCommand(),
 		newDevCommand(),
 		newFaultCommand(),
 		newBenchCommand(),

@@ -18,6 +18,8 @@ const (
 	VersionConflict      Code = "version_conflict"
 	InvalidTransition    Code = "invalid_transition"
 	Purged               Code = "purged"
+	Retained             Code = "retained"
+	QuotaExceeded        Code = "quota_exceeded"
 	TooLarge             Code = "too_large"
 	FileNotFound         Code = "file_not_found"
 	IdempotencyKeyReused Code = "idempotency_key_reused"

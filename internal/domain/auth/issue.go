@@ -76,16 +76,25 @@ func (c Claims) getRole() string {
 	return roleTenant
 }
 
+// CheckTenantName returns nil if a token can have name as its tenant.
+func CheckTenantName(name string) error {
+	if name == "" {
+		return errors.New("tenant name is empty")
+	}
+	if len(name) > maxTenantNameLength || !utf8.ValidString(name) {
+		return fmt.Errorf("tenant name %.40q is not UTF-8 of at most %d bytes", name, maxTenantNameLength)
+	}
+	return nil
+}
+
 func (c Claims) validate() error {
 	switch {
 	case c.IsOperator && c.TenantName != "":
 		return fmt.Errorf("an operator token cannot name tenant %q", c.TenantName)
 	case !c.IsOperator && c.IsReadOnly:
 		return errors.New("only an operator token can be read-only")
-	case !c.IsOperator && c.TenantName == "":
-		return errors.New("tenant name is empty")
-	case len(c.TenantName) > maxTenantNameLength || !utf8.ValidString(c.TenantName):
-		return fmt.Errorf("tenant name %.40q is not UTF-8 of at most %d bytes", c.TenantName, maxTenantNameLength)
+	case !c.IsOperator && CheckTenantName(c.TenantName) != nil:
+		return CheckTenantName(c.TenantName)
 	case c.ExpiresAt.IsZero():
 		return errors.New("token has no expiry time")
 	case c.IsOperator != (c.Scopes == 0):

@@ -36,6 +36,8 @@ func (c *confirmer) isInDoubt(o *operation) bool {
 		return protocol.HasDefect()
 	case o.Kind == OperationKind_OPERATION_KIND_LIST, o.Kind == OperationKind_OPERATION_KIND_FIND_FEED_END:
 		return protocol.HasDoubtfulSteps()
+	case o.Kind == OperationKind_OPERATION_KIND_CUSTODY && IsTenantSubject(o.key), o.Kind == OperationKind_OPERATION_KIND_LIST_TENANTS:
+		return protocol.HasDoubtfulSteps()
 	case o.SessionVersion != 0 && (protocol.IsUnconfirmed() || protocol.IsHeld()):
 		return true
 	case isCreate(o.Request):

@@ -51,6 +51,7 @@ func (m *machine) releaseFiles(target *history, version uint32) {
 	for _, file := range getStepFiles(target.key, target.steps[version:]) {
 		if !isKept[[referenceHashLength]byte(file.Key[:])] {
 			m.batch.Delete(m.buffers.makeReferenceKey(file.Key[:], target.key))
+			m.removeFileUsage(target.key, file)
 			released.FileKeys = append(released.FileKeys, file.Key[:])
 		}
 	}

@@ -17,6 +17,14 @@ const formatVersion = 2
 
 // The first byte of each key.
 const (
+	// prefixCustody, custodyOfTenant or custodyOfEnvelope, and a subject map to a CustodyRow.
+	prefixCustody = 'H'
+	// prefixCustodyChange, a site and one of CustodyRow.Positions map to the subject.
+	prefixCustodyChange = 'I'
+	// prefixEnvelopeCount and a tenant map to the number of its envelopes that are not purged, unless that is 0.
+	prefixEnvelopeCount = 'U'
+	// prefixFileRank, a tenant, a file's rank and the rest of an envelope key map to the file's size while the chain lists it.
+	prefixFileRank = 'V'
 	// prefixCheckpoint, a site and the complement of a position in its log map to a LogPoint.
 	prefixCheckpoint = 'b'
 	// prefixReleased and a sequence number map to a ReleasedRecord.
@@ -67,7 +75,7 @@ const (
 )
 
 // seededPrefixes holds, in order, the rows that are equal at both sites. A snapshot for the peer copies them.
-var seededPrefixes = []byte{prefixCheckpoint, prefixExpiry, prefixStep, prefixReference, prefixFeed, prefixList, prefixFork, prefixBranch, prefixTakeover, prefixVoidedCreate}
+var seededPrefixes = []byte{prefixCustody, prefixCustodyChange, prefixEnvelopeCount, prefixFileRank, prefixCheckpoint, prefixExpiry, prefixStep, prefixReference, prefixFeed, prefixList, prefixFork, prefixBranch, prefixTakeover, prefixVoidedCreate}
 
 var headerKey = []byte{prefixHeader}
 
@@ -182,7 +190,7 @@ func (e *Entry) decodeRecord(record []byte) error {
 	if err := e.UnmarshalVTUnsafe(record[recordHashSize:]); err != nil {
 		return err
 	}
-	if (e.Step != nil || e.IsWithdrawable || e.HasPrecedence) && len(e.EnvelopeKey) != ids.EnvelopeKeyLength || !areValidReferences(e.Files) {
+	if (e.Step != nil || e.Custody != nil || e.IsWithdrawable || e.HasPrecedence) && len(e.EnvelopeKey) != ids.EnvelopeKeyLength || !areValidReferences(e.Files) {
 		return errors.New("log entry has a key of the wrong length")
 	}
 	return e.validateAmendment()

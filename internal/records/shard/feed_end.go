@@ -63,7 +63,7 @@ func (f *feedServer) answerFeedEnd(o *operation) {
 	}
 	waiter := finalityWaiter{suspension: o.suspend(), location: crosssite.StepLocation{Site: site, Position: findLastPosition(site)}}
 	// A grant makes no purge final.
-	waiter.isPurge = f.machine.header.PendingPurgeCount > 0 && !f.peer.isAbsent
+	waiter.needsBothSites = f.machine.header.PendingPurgeCount > 0 && !f.peer.isAbsent
 	waiter.onFinal = func() {
 		page := &FeedPage{}
 		f.locateCursor(&FeedRequest{Tenant: tenant[:]}, ends, page)

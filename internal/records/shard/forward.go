@@ -182,7 +182,7 @@ func (f *forwarder) handleForwardResult(o *operation, result *Result) {
 	case result.MergeResult.GetNeedsAllSteps():
 		o.needsAllSteps = true
 		f.operations.evaluateOperation(o)
-	case result.Receipt == nil && result.Record == nil && result.Problem == nil && result.MergeResult == nil:
+	case result.Receipt == nil && result.Record == nil && result.Problem == nil && result.MergeResult == nil && result.Custody == nil:
 		o.isKeyFreeAtPeer = true
 		f.operations.evaluateOperation(o)
 	case o.isMergeLookup:

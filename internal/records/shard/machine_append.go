@@ -103,6 +103,9 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 	if requested.IsPurge {
 		return m.appendPurge(ids.EnvelopeKey(requested.EnvelopeKey), timeUnixMicro)
 	}
+	if requested.Custody != nil {
+		return m.appendCustodyRequest(ids.EnvelopeKey(requested.EnvelopeKey), requested.Custody, timeUnixMicro)
+	}
 	if requested.Request == nil {
 		// Only an entry after a Detach is safe from being skipped.
 		if protocol.IsDetached {

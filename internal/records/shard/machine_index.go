@@ -54,6 +54,8 @@ type writeBuffers struct {
 	entry         Entry
 	// forkRows is nil unless the command has written a fork or a branch step.
 	forkRows *overlay
+	// custodyRows is nil unless the command has written a CustodyRow.
+	custodyRows *overlay
 }
 
 // maxRetainedValueSize keeps one large step from occupying memory in every replica for good.
@@ -61,7 +63,7 @@ const maxRetainedValueSize = 16 << 10
 
 // releaseMemory runs after each command.
 func (b *writeBuffers) releaseMemory() {
-	b.built.Step, b.forkRows = nil, nil
+	b.built.Step, b.forkRows, b.custodyRows = nil, nil, nil
 	b.entry.EnvelopeKey = nil
 	if cap(b.value) > maxRetainedValueSize {
 		b.value = nil

@@ -11,7 +11,9 @@ import (
 )
 
 // isPerformedByHome reports whether the action changes an envelope.
-func (a MergeAction) isPerformedByHome() bool { return a >= MergeAction_MERGE_ACTION_EXTEND }
+func (a MergeAction) isPerformedByHome() bool {
+	return a >= MergeAction_MERGE_ACTION_EXTEND && a != MergeAction_MERGE_ACTION_JOIN_CUSTODY
+}
 
 // getMergeBirth returns the birth that the envelope has, or gets when it is restored.
 func (h *history) getMergeBirth() crosssite.Birth {
@@ -36,6 +38,8 @@ func (m *machine) applyMerge(merge *Merge) {
 		m.batch.DeleteRange(getPrefixRange(prefixLostStep))
 		m.header.Loss, m.header.UnmergedNodes = &LossReport{Id: m.header.Loss.GetId(), DeclarationScopes: m.header.Loss.GetDeclarationScopes()}, nil
 		m.abandonOwnIDs()
+	case request.Action == MergeAction_MERGE_ACTION_JOIN_CUSTODY:
+		m.mergeCustody(ids.EnvelopeKey(merge.EnvelopeKey), request.Custody)
 	case request.Action == MergeAction_MERGE_ACTION_MARK_SOURCE:
 		m.header.markSource(request.SourceNode, request.IsSourceUnmerged)
 	case request.Action == MergeAction_MERGE_ACTION_RESTORE_UPLOADS:
@@ -65,7 +69,7 @@ func (m *machine) mergeEnvelope(target *history, request *MergeRequest) {
 	case MergeAction_MERGE_ACTION_FORK:
 		m.keepBranch(target, m.findUnstoredSteps(target, request.Steps)...)
 	case MergeAction_MERGE_ACTION_PURGE:
-		if m.isForked(target.key) {
+		if m.isForked(target.key) || m.isRetained(target) {
 			m.keepBranch(target, m.findUnstoredSteps(target, request.Steps)...)
 		} else if bytes.Equal(target.getLastHash(), request.LastHash) {
 			m.restorePurge(target, request.Steps[0], request.FeedRows)
@@ -159,7 +163,7 @@ func (m *machine) resolveFork(target *history, lastHash []byte) {
 		// The fork may be open at the peer alone.
 		m.appendAmendment(target, &Amendment{Kind: AmendmentKind_AMENDMENT_KIND_CLOSE, LastHash: target.getLastHash()})
 		return
-	} else if !isFound {
+	} else if !isFound || chosen.IsPurge() && m.isRetained(target) {
 		return
 	}
 	birthPosition, steps := target.getMergeBirth().Position, chosen.EncodeSteps()

@@ -56,6 +56,9 @@ func (m *machine) ingestEntry(entry *Entry, peer *crosssite.Confirmation, isSkip
 	hadAbandonedCreates := m.header.Protocol.HasAbandonedCreates
 	effect := m.header.Protocol.IngestEntry(entry.Marker)
 	m.header.PeerIdGeneration = max(m.header.PeerIdGeneration, entry.IdGeneration)
+	if entry.Custody != nil {
+		m.applyCustodyChange(ids.EnvelopeKey(entry.EnvelopeKey), entry.Custody, crosssite.StepLocation{Site: m.getPeerSite(), Position: m.header.Protocol.MirrorPosition})
+	}
 	if isSkipped {
 		if entry.IsWithdrawable {
 			m.recordVoidedCreate(ids.EnvelopeKey(entry.EnvelopeKey), entry.Step)

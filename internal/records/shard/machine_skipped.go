@@ -58,7 +58,7 @@ func (m *machine) mergeSkippedStep(entry *Entry, doubt crosssite.TakeoverDoubt, 
 }
 
 func (m *machine) mergeSkippedPurge(target *history, encoded []byte, canAppend bool) {
-	if !canAppend || !target.state.IsTerminal() || m.isForked(target.key) {
+	if !canAppend || !target.state.IsTerminal() || m.isForked(target.key) || m.isRetained(target) {
 		m.keepConflictingStep(target, encoded)
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	backupapi "serafin.example/store/internal/domain/backupapi"
+	custody "serafin.example/store/internal/domain/custody"
 	sync "sync"
 	unsafe "unsafe"
 )
@@ -107,6 +108,8 @@ const (
 	MergeAction_MERGE_ACTION_RESTORE_UPLOADS MergeAction = 6
 	// Adds source_node to Header.unmerged_nodes if is_source_unmerged is set, and otherwise removes it.
 	MergeAction_MERGE_ACTION_MARK_SOURCE MergeAction = 7
+	// Joins custody into the policy of the operation's key, which may be an unknown envelope or the subject of a tenant.
+	MergeAction_MERGE_ACTION_JOIN_CUSTODY MergeAction = 320
 	// Appends the steps that the envelope lacks, if it is a prefix of steps.
 	MergeAction_MERGE_ACTION_EXTEND MergeAction = 8
 	// Keeps steps as a branch.
@@ -120,18 +123,19 @@ const (
 // Enum value maps for MergeAction.
 var (
 	MergeAction_name = map[int32]string{
-		0:  "MERGE_ACTION_DESCRIBE",
-		1:  "MERGE_ACTION_COMPARE",
-		2:  "MERGE_ACTION_LIST_FORKS",
-		3:  "MERGE_ACTION_READ_STEPS",
-		4:  "MERGE_ACTION_RECORD_VOIDED_CREATE",
-		5:  "MERGE_ACTION_ACKNOWLEDGE_LOSS",
-		6:  "MERGE_ACTION_RESTORE_UPLOADS",
-		7:  "MERGE_ACTION_MARK_SOURCE",
-		8:  "MERGE_ACTION_EXTEND",
-		9:  "MERGE_ACTION_FORK",
-		10: "MERGE_ACTION_PURGE",
-		11: "MERGE_ACTION_RESOLVE",
+		0:   "MERGE_ACTION_DESCRIBE",
+		1:   "MERGE_ACTION_COMPARE",
+		2:   "MERGE_ACTION_LIST_FORKS",
+		3:   "MERGE_ACTION_READ_STEPS",
+		4:   "MERGE_ACTION_RECORD_VOIDED_CREATE",
+		5:   "MERGE_ACTION_ACKNOWLEDGE_LOSS",
+		6:   "MERGE_ACTION_RESTORE_UPLOADS",
+		7:   "MERGE_ACTION_MARK_SOURCE",
+		320: "MERGE_ACTION_JOIN_CUSTODY",
+		8:   "MERGE_ACTION_EXTEND",
+		9:   "MERGE_ACTION_FORK",
+		10:  "MERGE_ACTION_PURGE",
+		11:  "MERGE_ACTION_RESOLVE",
 	}
 	MergeAction_value = map[string]int32{
 		"MERGE_ACTION_DESCRIBE":             0,
@@ -142,6 +146,7 @@ var (
 		"MERGE_ACTION_ACKNOWLEDGE_LOSS":     5,
 		"MERGE_ACTION_RESTORE_UPLOADS":      6,
 		"MERGE_ACTION_MARK_SOURCE":          7,
+		"MERGE_ACTION_JOIN_CUSTODY":         320,
 		"MERGE_ACTION_EXTEND":               8,
 		"MERGE_ACTION_FORK":                 9,
 		"MERGE_ACTION_PURGE":                10,
@@ -610,11 +615,12 @@ type MergeRequest struct {
 	// Encoded StoredStep messages from version omitted_step_count + 1.
 	Steps [][]byte `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Since cluster version 4, and only in a forwarded request or a command: the number of first steps that the home takes from its own chain, and the hash of the last.
-	OmittedStepCount uint32      `protobuf:"varint,30,opt,name=omitted_step_count,json=omittedStepCount,proto3" json:"omitted_step_count,omitempty"`
-	LastOmittedHash  []byte      `protobuf:"bytes,31,opt,name=last_omitted_hash,json=lastOmittedHash,proto3" json:"last_omitted_hash,omitempty"`
-	StepHashes       [][]byte    `protobuf:"bytes,3,rep,name=step_hashes,json=stepHashes,proto3" json:"step_hashes,omitempty"`
-	LastHash         []byte      `protobuf:"bytes,4,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
-	Checkpoints      []*LogPoint `protobuf:"bytes,5,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	OmittedStepCount uint32          `protobuf:"varint,30,opt,name=omitted_step_count,json=omittedStepCount,proto3" json:"omitted_step_count,omitempty"`
+	LastOmittedHash  []byte          `protobuf:"bytes,31,opt,name=last_omitted_hash,json=lastOmittedHash,proto3" json:"last_omitted_hash,omitempty"`
+	StepHashes       [][]byte        `protobuf:"bytes,3,rep,name=step_hashes,json=stepHashes,proto3" json:"step_hashes,omitempty"`
+	LastHash         []byte          `protobuf:"bytes,4,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	Checkpoints      []*LogPoint     `protobuf:"bytes,5,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Custody          *custody.Policy `protobuf:"bytes,320,opt,name=custody,proto3" json:"custody,omitempty"`
 	// For a purge: the encoded FeedRow messages that the live envelope lacks.
 	FeedRows [][]byte `protobuf:"bytes,7,rep,name=feed_rows,json=feedRows,proto3" json:"feed_rows,omitempty"`
 	// The origin has forwarded the request and lacks the envelope, so its log holds no create of it.
@@ -708,6 +714,13 @@ func (x *MergeRequest) GetLastHash() []byte {
 func (x *MergeRequest) GetCheckpoints() []*LogPoint {
 	if x != nil {
 		return x.Checkpoints
+	}
+	return nil
+}
+
+func (x *MergeRequest) GetCustody() *custody.Policy {
+	if x != nil {
+		return x.Custody
 	}
 	return nil
 }
@@ -1089,7 +1102,7 @@ var File_internal_records_shard_merge_proto protoreflect.FileDescriptor
 
 const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/records/shard/merge.proto\x12\x10serafin.shard.v1\x1a&internal/domain/backupapi/backup.proto\"\xf5\x01\n" +
+	"\"internal/records/shard/merge.proto\x12\x10serafin.shard.v1\x1a&internal/domain/backupapi/backup.proto\x1a%internal/domain/custody/custody.proto\"\xf5\x01\n" +
 	"\n" +
 	"LossReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
@@ -1124,7 +1137,7 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12 \n" +
 	"\fis_next_hash\x18\x04 \x01(\bR\n" +
-	"isNextHash\"\xb7\x05\n" +
+	"isNextHash\"\xee\x05\n" +
 	"\fMergeRequest\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.serafin.shard.v1.MergeActionR\x06action\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12,\n" +
@@ -1133,7 +1146,8 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\vstep_hashes\x18\x03 \x03(\fR\n" +
 	"stepHashes\x12\x1b\n" +
 	"\tlast_hash\x18\x04 \x01(\fR\blastHash\x12<\n" +
-	"\vcheckpoints\x18\x05 \x03(\v2\x1a.serafin.shard.v1.LogPointR\vcheckpoints\x12\x1b\n" +
+	"\vcheckpoints\x18\x05 \x03(\v2\x1a.serafin.shard.v1.LogPointR\vcheckpoints\x125\n" +
+	"\acustody\x18\xc0\x02 \x01(\v2\x1a.serafin.custody.v1.PolicyR\acustody\x12\x1b\n" +
 	"\tfeed_rows\x18\a \x03(\fR\bfeedRows\x12/\n" +
 	"\x14is_unknown_at_origin\x18\b \x01(\bR\x11isUnknownAtOrigin\x124\n" +
 	"\x16origin_mirror_position\x18\n" +
@@ -1183,7 +1197,7 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\x14AMENDMENT_KIND_CLOSE\x10\x03\x12\x18\n" +
 	"\x14AMENDMENT_KIND_PURGE\x10\x04\x12\x18\n" +
 	"\x14AMENDMENT_KIND_EVENT\x10\x05\x12 \n" +
-	"\x1cAMENDMENT_KIND_VOIDED_CREATE\x10\x06*\xe8\x02\n" +
+	"\x1cAMENDMENT_KIND_VOIDED_CREATE\x10\x06*\x88\x03\n" +
 	"\vMergeAction\x12\x19\n" +
 	"\x15MERGE_ACTION_DESCRIBE\x10\x00\x12\x18\n" +
 	"\x14MERGE_ACTION_COMPARE\x10\x01\x12\x1b\n" +
@@ -1192,7 +1206,8 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"!MERGE_ACTION_RECORD_VOIDED_CREATE\x10\x04\x12!\n" +
 	"\x1dMERGE_ACTION_ACKNOWLEDGE_LOSS\x10\x05\x12 \n" +
 	"\x1cMERGE_ACTION_RESTORE_UPLOADS\x10\x06\x12\x1c\n" +
-	"\x18MERGE_ACTION_MARK_SOURCE\x10\a\x12\x17\n" +
+	"\x18MERGE_ACTION_MARK_SOURCE\x10\a\x12\x1e\n" +
+	"\x19MERGE_ACTION_JOIN_CUSTODY\x10\xc0\x02\x12\x17\n" +
 	"\x13MERGE_ACTION_EXTEND\x10\b\x12\x15\n" +
 	"\x11MERGE_ACTION_FORK\x10\t\x12\x16\n" +
 	"\x12MERGE_ACTION_PURGE\x10\n" +
@@ -1226,8 +1241,9 @@ var file_internal_records_shard_merge_proto_goTypes = []any{
 	(*MergeResult)(nil),           // 9: serafin.shard.v1.MergeResult
 	(*Description)(nil),           // 10: serafin.shard.v1.Description
 	(*Comparison)(nil),            // 11: serafin.shard.v1.Comparison
-	(*backupapi.ScanRequest)(nil), // 12: serafin.backup.v1.ScanRequest
-	(*backupapi.ScanPage)(nil),    // 13: serafin.backup.v1.ScanPage
+	(*custody.Policy)(nil),        // 12: serafin.custody.v1.Policy
+	(*backupapi.ScanRequest)(nil), // 13: serafin.backup.v1.ScanRequest
+	(*backupapi.ScanPage)(nil),    // 14: serafin.backup.v1.ScanPage
 }
 var file_internal_records_shard_merge_proto_depIdxs = []int32{
 	3,  // 0: serafin.shard.v1.LossReport.scope:type_name -> serafin.shard.v1.LossScope
@@ -1235,19 +1251,20 @@ var file_internal_records_shard_merge_proto_depIdxs = []int32{
 	0,  // 2: serafin.shard.v1.Amendment.kind:type_name -> serafin.shard.v1.AmendmentKind
 	1,  // 3: serafin.shard.v1.MergeRequest.action:type_name -> serafin.shard.v1.MergeAction
 	7,  // 4: serafin.shard.v1.MergeRequest.checkpoints:type_name -> serafin.shard.v1.LogPoint
-	12, // 5: serafin.shard.v1.MergeRequest.scan_request:type_name -> serafin.backup.v1.ScanRequest
-	11, // 6: serafin.shard.v1.MergeResult.comparison:type_name -> serafin.shard.v1.Comparison
-	10, // 7: serafin.shard.v1.MergeResult.description:type_name -> serafin.shard.v1.Description
-	2,  // 8: serafin.shard.v1.MergeResult.loss:type_name -> serafin.shard.v1.LossReport
-	13, // 9: serafin.shard.v1.MergeResult.scan_page:type_name -> serafin.backup.v1.ScanPage
-	2,  // 10: serafin.shard.v1.Description.loss:type_name -> serafin.shard.v1.LossReport
-	7,  // 11: serafin.shard.v1.Description.shared_checkpoints:type_name -> serafin.shard.v1.LogPoint
-	7,  // 12: serafin.shard.v1.Description.takeovers:type_name -> serafin.shard.v1.LogPoint
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 5: serafin.shard.v1.MergeRequest.custody:type_name -> serafin.custody.v1.Policy
+	13, // 6: serafin.shard.v1.MergeRequest.scan_request:type_name -> serafin.backup.v1.ScanRequest
+	11, // 7: serafin.shard.v1.MergeResult.comparison:type_name -> serafin.shard.v1.Comparison
+	10, // 8: serafin.shard.v1.MergeResult.description:type_name -> serafin.shard.v1.Description
+	2,  // 9: serafin.shard.v1.MergeResult.loss:type_name -> serafin.shard.v1.LossReport
+	14, // 10: serafin.shard.v1.MergeResult.scan_page:type_name -> serafin.backup.v1.ScanPage
+	2,  // 11: serafin.shard.v1.Description.loss:type_name -> serafin.shard.v1.LossReport
+	7,  // 12: serafin.shard.v1.Description.shared_checkpoints:type_name -> serafin.shard.v1.LogPoint
+	7,  // 13: serafin.shard.v1.Description.takeovers:type_name -> serafin.shard.v1.LogPoint
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_records_shard_merge_proto_init() }

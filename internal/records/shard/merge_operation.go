@@ -13,6 +13,9 @@ func (r *MergeRequest) isValid() bool {
 	if r == nil || MergeAction_name[int32(r.Action)] == "" || len(r.Checkpoints) > 2*maxLogPointCount {
 		return false
 	}
+	if r.Action == MergeAction_MERGE_ACTION_JOIN_CUSTODY && !r.Custody.IsValid() {
+		return false
+	}
 	if r.OmittedStepCount > 0 {
 		// addOmittedSteps validates the whole chain.
 		return r.canOmitSteps()
@@ -46,6 +49,8 @@ func (e mergeOperation) evaluateRequest() {
 		}
 	case request.Action == MergeAction_MERGE_ACTION_COMPARE:
 		e.answerWhenFinal(&MergeResult{Comparison: m.compareEnvelope(e.readTarget(), request)})
+	case request.Action == MergeAction_MERGE_ACTION_JOIN_CUSTODY:
+		e.evaluateCustodyMerge()
 	case request.Action == MergeAction_MERGE_ACTION_LIST_FORKS:
 		e.answerNow(&MergeResult{ForkedKeys: m.listForks(nil, append(o.key[:], 0), MaxPageLength)})
 	case request.Action == MergeAction_MERGE_ACTION_READ_STEPS:
@@ -107,6 +112,7 @@ func (e mergeOperation) evaluateResolution(target *history) {
 		evaluator.operations.failOperation(o, problem.Errorf(problem.InvalidTransition, "envelope %s has no open fork", o.key.GetID()))
 	case isForked && !isBranch:
 		evaluator.operations.failOperation(o, problem.Errorf(problem.InvalidTransition, "no branch of envelope %s ends with step %x", o.key.GetID(), lastHash))
+	case isForked && len(lastHash) == 0 && evaluator.rejectRetainedPurge(o, target):
 	default:
 		e.proposeRequest(func() { evaluator.operations.parkOperation(o) })
 	}

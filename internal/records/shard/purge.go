@@ -18,7 +18,7 @@ func (m *machine) canAppendPurge(target *history) bool {
 // appendPurge deletes nothing yet, since a takeover may still void the purge.
 func (m *machine) appendPurge(key ids.EnvelopeKey, timeUnixMicro int64) (isAppended bool) {
 	target := m.histories.getHistory(key)
-	if !m.canAppendPurge(target) {
+	if !m.canAppendPurge(target) || m.isRetained(target) {
 		return false
 	}
 	stored := &StoredStep{
@@ -108,6 +108,7 @@ func (e *operationEvaluator) evaluatePurge(o *operation) {
 	case !target.state.IsTerminal():
 		e.rejectOperation(o, target, problem.Errorf(problem.InvalidTransition,
 			"envelope %s has status %q; only a completed, declined, voided or expired envelope can be purged", o.key.GetID(), target.state.GetStatus().GetName()))
+	case e.rejectRetainedPurge(o, target):
 	case e.peer.isAbsent:
 		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot confirm the purge", e.machine.getPeerSite()))
 	case e.protocol.GetHome(target.getBirth()) != e.machine.options.Site:
@@ -132,5 +133,5 @@ func (e *operationEvaluator) answerPurged(o *operation, target *history) {
 		e.operations.failOperation(o, failure)
 		return
 	}
-	e.operations.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: *target.purge, isPurge: true, onFinal: func() { e.operations.failOperation(o, failure) }})
+	e.operations.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: *target.purge, needsBothSites: true, onFinal: func() { e.operations.failOperation(o, failure) }})
 }

@@ -82,6 +82,9 @@ func (p *pass) mergeSource(ctx context.Context) error {
 	if err := p.mergeVoidedCreates(ctx); err != nil {
 		return err
 	}
+	if err := p.mergeCustody(ctx); err != nil {
+		return err
+	}
 	for batch := range p.readBatches {
 		startTime := time.Now()
 		if err := cmp.Or(p.mergeBatch(ctx, batch), clock.Sleep(ctx, min(time.Since(startTime), maxBatchRest))); err != nil {
@@ -129,15 +132,40 @@ func (p *pass) mergeVoidedCreates(ctx context.Context) error {
 		for index, create := range batch {
 			operations[index] = newOperation(create.Key, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_RECORD_VOIDED_CREATE, CreateTimeUnixMicro: create.TimeUnixMicro})
 		}
-		results, err := p.live.submitOperations(ctx, p.shard, operations)
-		for _, result := range results {
-			err = cmp.Or(err, result.GetError())
-		}
-		if err != nil {
+		if err := p.submitAll(ctx, operations); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// mergeCustody precedes the envelopes, so that none is restored without its holds.
+func (p *pass) mergeCustody(ctx context.Context) error {
+	var operations []*shard.Operation
+	size := 0
+	for subject, policy := range p.source.ScanCustody {
+		operations = append(operations, newOperation(subject, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_JOIN_CUSTODY, Custody: policy}))
+		if size += policy.SizeVT(); len(operations) < maxBatchLength && size < maxBatchSize {
+			continue
+		}
+		if err := p.submitAll(ctx, operations); err != nil {
+			return err
+		}
+		operations, size = nil, 0
+	}
+	return p.submitAll(ctx, operations)
+}
+
+// submitAll fails unless every operation succeeds.
+func (p *pass) submitAll(ctx context.Context, operations []*shard.Operation) error {
+	if len(operations) == 0 {
+		return nil
+	}
+	results, err := p.live.submitOperations(ctx, p.shard, operations)
+	for _, result := range results {
+		err = cmp.Or(err, result.GetError())
+	}
+	return err
 }
 
 func (p *pass) readBatches(yield func([]shard.SourceEnvelope) bool) {

@@ -7,6 +7,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/timing"
 	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/flow/admission"
 )
 
@@ -27,6 +28,9 @@ func (c *call) runAdmitted(handle func(*call) error) error {
 	}
 	if span.EndSpan(timing.StageAdmission, 0); err != nil {
 		return err
+	}
+	if c.RecordTenantName != nil && c.route.policies.getPolicy(c.request.Method).Scopes != auth.AllScopes {
+		c.RecordTenantName(c.identity.Tenant, c.identity.TenantName)
 	}
 	watchdog.AddQueueTime(c.ctx, time.Since(c.startTime))
 	if err = handle(c); c.hasStoredData && c.request.ContentLength <= admission.MaxPermitBytes {

@@ -32,6 +32,8 @@ var statusByCode = map[problem.Code]int{
 	problem.VersionConflict:      http.StatusConflict,
 	problem.InvalidTransition:    http.StatusConflict,
 	problem.Purged:               http.StatusGone,
+	problem.Retained:             http.StatusConflict,
+	problem.QuotaExceeded:        http.StatusForbidden,
 	problem.TooLarge:             http.StatusRequestEntityTooLarge,
 	codeRangeNotSatisfiable:      http.StatusRequestedRangeNotSatisfiable,
 	problem.FileNotFound:         http.StatusUnprocessableEntity,

@@ -41,6 +41,9 @@ func (c *call) runStandardHandler(handle Handler) error {
 		Header: c.exchange.CopyHeaders(), Body: io.NopCloser(&c.body), ContentLength: c.request.ContentLength,
 	}).WithContext(c.ctx)
 	request.SetPathValue(c.route.wildcardName, c.pathValue)
+	if name := c.route.lastWildcardName; name != "" {
+		request.SetPathValue(name, c.getLastSegment())
+	}
 	writer := &standardWriter{call: c, header: http.Header{}}
 	if err := handle(writer, request); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/domain/storeapi"
 )
@@ -28,8 +29,9 @@ type fakeStore struct {
 }
 
 type fakeEnvelope struct {
-	state envelope.State
-	steps []*envelope.Step
+	state  envelope.State
+	steps  []*envelope.Step
+	policy *custody.Policy
 }
 
 type fakeFile struct{ io.ReadSeeker }
@@ -51,6 +53,35 @@ func (s *fakeStore) runLocked(ctx context.Context, operation func() error) error
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return operation()
+}
+
+func (s *fakeStore) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string) error {
+	return s.runLocked(ctx, func() error {
+		target := s.envelopes[key]
+		target.policy = custody.Join(target.policy, target.policy.NewPlacement(name, 0))
+		return nil
+	})
+}
+
+func (s *fakeStore) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, name string, seenRevision int64) error {
+	return s.runLocked(ctx, func() error {
+		hold := s.envelopes[key].policy.FindHold(name)
+		if conflict := hold.CheckRelease(seenRevision); conflict != nil {
+			return conflict
+		}
+		if hold != nil {
+			hold.ReleasedRevision = hold.PlacedRevision
+		}
+		return nil
+	})
+}
+
+func (s *fakeStore) ListHolds(ctx context.Context, key ids.EnvelopeKey) (holds storeapi.Holds, err error) {
+	err = s.runLocked(ctx, func() error {
+		holds = storeapi.Holds{Names: s.envelopes[key].policy.ListHolds(), Revision: s.envelopes[key].policy.GetRevision()}
+		return nil
+	})
+	return holds, err
 }
 
 func (s *fakeStore) getCounts() (fileCount, envelopeCount int) {

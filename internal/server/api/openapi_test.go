@@ -159,6 +159,9 @@ func TestServerMatchesDocument(t *testing.T) {
 	accept := testRequest{"POST", "/v1/admin/site/accept-lost-files", "", withToken(c.operatorToken)}
 	filePlacement := get.withPath("/v1/file-placement")
 	tenantRequests, operatorRequests := []testRequest{put, post, get, head, filePlacement, create, action, read, purge, bulk, list, events}, []testRequest{mode, declare, accept}
+	holds := testRequest{method: "GET", path: envelopePath + "/holds"}
+	hold, release := testRequest{method: "PUT", path: holds.path + "/case"}, testRequest{method: "DELETE", path: holds.path + "/case"}
+	tenantRequests = append(tenantRequests, holds, hold, release)
 	checkAll := func(expectedStatus int, requests ...testRequest) {
 		for _, request := range requests {
 			c.checkExchange(request, expectedStatus)
@@ -170,6 +173,12 @@ func TestServerMatchesDocument(t *testing.T) {
 	}
 
 	checkAll(409, purge)
+	checkAll(204, hold)
+	checkAll(200, holds)
+	checkAll(409, release.withHeaders(headers{holdsRevisionHeaderName: "0"}))
+	checkAll(204, release.withHeaders(headers{holdsRevisionHeaderName: "1"}), release)
+	checkAll(400, hold.withPath(hold.path+"%0A"), release.withHeaders(headers{holdsRevisionHeaderName: "-1"}))
+	checkAll(404, holds.withPath("/v1/envelopes/unknown/holds"), hold.withPath("/v1/envelopes/unknown/holds/case"), release.withPath("/v1/envelopes/unknown/holds/case"))
 	checkAll(201, put, post, create, asMultipart(create))
 	checkAll(200, put, post, get, head, filePlacement, action, asMultipart(action), read, bulk, status, readiness, declare, accept,
 		action.withBody(strings.Replace(fullActionJSON, ":0,", ":3,", 1)).withHeaders(headers{"Idempotency-Key": "sign"}), read,
@@ -211,8 +220,8 @@ func TestServerMatchesDocument(t *testing.T) {
 	for code, requests := range map[problem.Code][]testRequest{
 		problem.InvalidRequest:    {post},
 		problem.InvalidTransition: {mode, declare, accept},
-		problem.Purged:            {create, action, read},
-		problem.TooLarge:          {put, post},
+		problem.Purged:            {create, action, read, holds, hold, release},
+		problem.TooLarge:          {put, post, hold},
 		problem.Overloaded:        append([]testRequest{status}, tenantRequests...),
 		problem.Unavailable:       slices.Concat(tenantRequests, operatorRequests, []testRequest{status, readiness, {method: "OPTIONS", path: "/readyz"}}),
 	} {

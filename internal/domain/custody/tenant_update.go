@@ -1,0 +1,101 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/base/problem"
+)
+
+// TenantUpdate is an operator's request to change the policy of a tenant. Nil and empty fields change nothing.
+type TenantUpdate struct {
+	TenantName           string
+	Retention            *time.Duration
+	QuotaBytes           *int64
+	Holds, ReleasedHolds []string
+	// AllowsShorterRetention confirms a Retention below the current one.
+	AllowsShorterRetention bool
+	// SeenRevision is the revision that the operator has read. The update ends no hold or longer retention that was placed later.
+	SeenRevision int64
+}
+
+// Validate returns nil if the update is well-formed.
+func (u TenantUpdate) Validate() *problem.Error {
+	for _, name := range slices.Concat(u.Holds, u.ReleasedHolds) {
+		if failure := CheckHoldName(name); failure != nil {
+			return failure
+		}
+		if slices.Contains(u.Holds, name) && slices.Contains(u.ReleasedHolds, name) {
+			return problem.Errorf(problem.InvalidRequest, "hold %q cannot be placed and released in one update", name)
+		}
+	}
+	if u.Retention != nil && *u.Retention != 0 && *u.Retention < time.Microsecond {
+		return problem.Errorf(problem.InvalidRequest, "retention %s must be 0 or at least 1µs", *u.Retention)
+	}
+	if u.QuotaBytes != nil && *u.QuotaBytes < 0 {
+		return problem.Errorf(problem.InvalidRequest, "quota of %d bytes is negative", *u.QuotaBytes)
+	}
+	return nil
+}
+
+// ApplyTo returns the policy that a valid update makes of current.
+func (u TenantUpdate) ApplyTo(current *Policy, nowUnixMicro int64) (*Policy, *problem.Error) {
+	revision := current.GetNextRevision(nowUnixMicro)
+	change := &Policy{TenantName: u.TenantName}
+	for _, name := range u.ReleasedHolds {
+		hold := current.FindHold(name)
+		if hold == nil {
+			return nil, problem.Errorf(problem.NotFound, "tenant %q has no hold %q; its holds are %q", u.TenantName, name, current.ListHolds())
+		}
+		if failure := hold.CheckRelease(u.SeenRevision); failure != nil {
+			return nil, failure
+		}
+		change.Restrictions = append(change.Restrictions, hold.NewRelease())
+	}
+	if failure := Join(current, change).CheckHoldCount(u.Holds...); failure != nil {
+		return nil, failure
+	}
+	for _, name := range u.Holds {
+		change.Restrictions = append(change.Restrictions, &Restriction{HoldName: name, PlacedRevision: revision})
+	}
+	if u.QuotaBytes != nil {
+		change.QuotaBytes, change.QuotaRevision = *u.QuotaBytes, revision
+	}
+	if u.Retention != nil {
+		restrictions, failure := u.replaceRetention(current, revision)
+		if failure != nil {
+			return nil, failure
+		}
+		change.Restrictions = append(change.Restrictions, restrictions...)
+	}
+	return Join(current, change), nil
+}
+
+// replaceRetention releases the periods in current and places the new one.
+func (u TenantUpdate) replaceRetention(current *Policy, revision int64) (restrictions []*Restriction, _ *problem.Error) {
+	microseconds := u.Retention.Microseconds()
+	for _, r := range current.GetRestrictions() {
+		switch isLonger := r.RetentionMicroseconds > microseconds; {
+		case r.HoldName != "" || !r.IsActive():
+		case isLonger && !u.AllowsShorterRetention:
+			return nil, problem.Errorf(problem.Retained, "retention %s is shorter than the %s of tenant %q; add --confirm-shorter-retention to proceed",
+				*u.Retention, current.GetRetention(), u.TenantName)
+		case isLonger && r.PlacedRevision > u.SeenRevision:
+			return nil, problem.Errorf(problem.VersionConflict, "a concurrent command has set the retention of tenant %q to %s", u.TenantName, current.GetRetention())
+		default:
+			restrictions = append(restrictions, r.NewRelease())
+		}
+	}
+	if microseconds > 0 {
+		restrictions = append(restrictions, &Restriction{RetentionMicroseconds: microseconds, PlacedRevision: revision})
+	}
+	return restrictions, nil
+}
+
+// CheckRelease returns nil unless the hold was placed after seenRevision. r may be nil.
+func (r *Restriction) CheckRelease(seenRevision int64) *problem.Error {
+	if r.IsActive() && r.PlacedRevision > seenRevision {
+		return problem.Errorf(problem.VersionConflict, "hold %q was placed at revision %d, after revision %d on which the release is based", r.HoldName, r.PlacedRevision, seenRevision)
+	}
+	return nil
+}

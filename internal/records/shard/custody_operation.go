@@ -1,0 +1,156 @@
+package shard
+
+import (
+	"cmp"
+
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/custody"
+	"serafin.example/store/internal/records/crosssite"
+)
+
+// custodyProgress is what an operation has learned since it appended its change.
+type custodyProgress struct {
+	// position is at or after that of the change.
+	position uint64
+	// peerLogPosition is the end of the peer's log at a moment when the peer had the change, or nil.
+	peerLogPosition *uint64
+}
+
+// isValid reports whether the request can be applied. r may be nil.
+func (r *CustodyRequest) isValid() bool {
+	switch r.GetAction() {
+	case CustodyAction_CUSTODY_ACTION_READ:
+		return r != nil
+	case CustodyAction_CUSTODY_ACTION_PLACE_HOLD:
+		return custody.CheckHoldName(r.HoldName) == nil
+	case CustodyAction_CUSTODY_ACTION_JOIN:
+		return r.Change.IsValid()
+	default:
+		return false
+	}
+}
+
+// getCustodyChange returns nil unless the operation changes a policy.
+func (o *Operation) getCustodyChange() *CustodyRequest {
+	if o.Kind != OperationKind_OPERATION_KIND_CUSTODY || o.Custody.GetAction() == CustodyAction_CUSTODY_ACTION_READ {
+		return nil
+	}
+	return o.Custody
+}
+
+func (e *operationEvaluator) evaluateCustody(o *operation) {
+	// A Takeover by either site, after which a purge may precede the change, also changes the failover position.
+	if o.hasBeenAppended && o.failoverPosition == e.protocol.GetFailoverPosition() {
+		e.confirmCustodyChange(o)
+		return
+	}
+	o.isAmbiguous, o.hasBeenAppended, o.custodyProgress = o.isAmbiguous || o.hasBeenAppended, false, custodyProgress{}
+	switch {
+	case !IsTenantSubject(o.key):
+		e.evaluateEnvelopeCustody(o, e.machine.histories.getCompactHistory(o.key))
+	case o.getCustodyChange() == nil:
+		e.answerPolicy(o)
+	default:
+		e.queueCustodyChange(o)
+	}
+}
+
+func (e *operationEvaluator) evaluateEnvelopeCustody(o *operation, target *history) {
+	switch {
+	case target.isPurgeOrdered():
+		e.answerPurged(o, target)
+	case !target.exists():
+		e.rejectOperation(o, target, e.machine.newUnknownEnvelopeError(o.key))
+	case o.getCustodyChange() == nil && e.canAnswerForHolds(target):
+		e.operations.awaitFinality(o, target, 1, func() { e.answerPolicy(o) })
+	case e.protocol.GetHome(target.getBirth()) != e.machine.options.Site:
+		e.forwarder.forwardOperation(o)
+	default:
+		e.queueCustodyChange(o)
+	}
+}
+
+// canAnswerForHolds is false at a former home with a change of its own, which the new home may have applied after a purge.
+// Otherwise the local row is current, because no change is shown or acknowledged before both sites have it.
+func (e *operationEvaluator) canAnswerForHolds(target *history) bool {
+	site := e.machine.options.Site
+	return e.protocol.GetHome(target.getBirth()) == site || e.machine.readCustodyRow(target.key).Positions[site] == 0
+}
+
+func (e *operationEvaluator) answerPolicy(o *operation) {
+	if row := e.machine.readCustodyRow(o.key); e.ensureLeadership(o) {
+		e.awaitConfirmation(o, row.Positions[e.machine.options.Site], func() { e.operations.finishOperation(o, &Result{Custody: custody.Join(row.Policy)}) })
+	}
+}
+
+// awaitConfirmation runs onConfirmed once the peer has ingested this site's log up to position.
+func (e *operationEvaluator) awaitConfirmation(o *operation, position uint64, onConfirmed func()) {
+	location := crosssite.StepLocation{Site: e.machine.options.Site, Position: position}
+	e.operations.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: location, needsBothSites: true, onFinal: onConfirmed})
+}
+
+func (e *operationEvaluator) queueCustodyChange(o *operation) {
+	var rejection *problem.Error
+	if o.Custody.Action == CustodyAction_CUSTODY_ACTION_PLACE_HOLD {
+		rejection = e.machine.readCustodyRow(o.key).Policy.CheckHoldCount(o.Custody.HoldName)
+	}
+	switch {
+	case e.peer.isAbsent:
+		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot confirm the change", e.machine.getPeerSite()))
+	case !e.machine.canAppendCustodyRequest(o.key):
+		e.operations.parkOperation(o)
+	case o.probeResult == nil:
+		// An unconfirmed change blocks the reads of its policy, so none is appended in an outage that this site has yet to detect.
+		e.lease.waiters = append(e.lease.waiters, o.suspend())
+	case rejection == nil:
+		e.queueAppend(o)
+	case e.ensureLeadership(o):
+		e.operations.failOperation(o, rejection)
+	}
+}
+
+// confirmCustodyChange answers once both sites have the change, and every purge that either site ordered without it has
+// been carried out. The confirmation covers this site's purges, and the mirror must reach those of the peer.
+func (e *operationEvaluator) confirmCustodyChange(o *operation) {
+	progress := &o.custodyProgress
+	progress.position = cmp.Or(progress.position, e.protocol.LogPosition)
+	if e.peer.confirmedPosition < progress.position {
+		e.awaitConfirmation(o, progress.position, func() { e.operations.evaluateOperation(o) })
+		return
+	}
+	if progress.peerLogPosition == nil && e.peer.report != nil {
+		progress.peerLogPosition = new(e.peer.report.Confirmation.LogPosition)
+	}
+	if IsTenantSubject(o.key) && (progress.peerLogPosition == nil || e.protocol.MirrorPosition < *progress.peerLogPosition) {
+		e.operations.parkOperation(o)
+		return
+	}
+	e.operations.finishOperation(o, &Result{Custody: custody.Join(e.machine.readCustodyRow(o.key).Policy)})
+}
+
+// rejectRetainedPurge reports whether it has suspended or finished the purge o. The rejection is a read of both policies.
+func (e *operationEvaluator) rejectRetainedPurge(o *operation, target *history) bool {
+	timeUnixMicro, _ := e.readStepTime()
+	rejection := e.machine.checkRetention(target, timeUnixMicro)
+	if rejection == nil || !e.canAnswerForHolds(target) {
+		return false
+	}
+	if m, site := e.machine, e.machine.options.Site; e.ensureLeadership(o) {
+		position := max(m.readCustodyRow(o.key).Positions[site], m.readCustodyRow(GetTenantSubject(o.key.GetTenant())).Positions[site])
+		e.awaitConfirmation(o, position, func() { e.operations.failOperation(o, rejection) })
+	}
+	return true
+}
+
+// evaluateCustodyMerge answers once the shard includes the request's policy.
+func (e mergeOperation) evaluateCustodyMerge() {
+	switch o, m := e.operation, e.evaluator.machine; {
+	case !m.isVersionActive(clusterversion.ExtendedRules):
+		e.evaluator.operations.parkOperation(o)
+	case m.lacksCustody(o.key, o.MergeRequest.Custody):
+		e.proposeRequest(func() { e.answerWhenFinal(&MergeResult{}) })
+	default:
+		e.answerWhenFinal(&MergeResult{})
+	}
+}

@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"context"
+
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/custody"
+	"serafin.example/store/internal/domain/storeapi"
+	"serafin.example/store/internal/records/shard"
+)
+
+// checkCustodyAvailable refuses an operation on policies or usage while a shard's leader may run a program that lacks them.
+func (v *siteView) checkCustodyAvailable() error {
+	if !v.options.Transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules) {
+		return problem.Unavailablef(problem.ReasonStarting, "holds and tenant policies need cluster version %d; finish the upgrade of all nodes", clusterversion.ExtendedRules)
+	}
+	return v.checkNotFencedOrIsolated()
+}
+
+func (s *EnvelopeService) submitCustodyRequest(ctx context.Context, key ids.EnvelopeKey, request *shard.CustodyRequest) (*custody.Policy, error) {
+	if shard.IsTenantSubject(key) {
+		// A client must not reach the tenant's policy through the envelope id that consists of zeros.
+		return nil, problem.Errorf(problem.NotFound, "envelope %s does not exist", key.GetID())
+	}
+	if err := s.checkCustodyAvailable(); err != nil {
+		return nil, err
+	}
+	result, err := s.submitOperation(ctx, s.getShard(key), &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_CUSTODY, EnvelopeKey: key[:], Custody: request})
+	return result.GetCustody(), err
+}
+
+// ListHolds implements storeapi.Store.
+func (s *EnvelopeService) ListHolds(ctx context.Context, key ids.EnvelopeKey) (storeapi.Holds, error) {
+	policy, err := s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{})
+	return storeapi.Holds{Names: policy.ListHolds(), Revision: policy.GetRevision()}, err
+}
+
+// PlaceHold implements storeapi.Store.
+func (s *EnvelopeService) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string) error {
+	_, err := s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_PLACE_HOLD, HoldName: name})
+	return err
+}
+
+// ReleaseHold implements storeapi.Store. It reads the placement first, so that no delayed attempt can end a later one.
+func (s *EnvelopeService) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, name string, seenRevision int64) error {
+	policy, err := s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{})
+	hold := policy.FindHold(name)
+	if err != nil || !hold.IsActive() {
+		return err
+	}
+	if conflict := hold.CheckRelease(seenRevision); conflict != nil {
+		return conflict
+	}
+	change := &custody.Policy{Restrictions: []*custody.Restriction{hold.NewRelease()}}
+	_, err = s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_JOIN, Change: change})
+	return err
+}

@@ -1,0 +1,115 @@
+package tenants
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/custody"
+	"serafin.example/store/internal/records/shard"
+)
+
+const (
+	// A full sample has about fullSampleTotal files, and at least minFullSampleSize from each shard.
+	fullSampleTotal   = 1 << 16
+	minFullSampleSize = 512
+	// smallSampleSize files per shard are all that most tenants have.
+	smallSampleSize = shard.MaxSampleSize / shard.MaxTenantPageLength
+)
+
+// Tenant is the policy and the usage of a tenant at this site.
+type Tenant struct {
+	ID ids.Tenant
+	// Policy is the join of all shards' copies.
+	Policy *custody.Policy
+	Usage  custody.Total
+	// IsPolicyIncomplete means that a shard of either site may lack a part of Policy.
+	IsPolicyIncomplete bool
+	// IsUsageIncomplete means that the envelopes from before cluster version 5 are still being counted.
+	IsUsageIncomplete bool
+}
+
+// queryShards returns the tenants that all shards' pages cover, in ascending order.
+func (s *Service) queryShards(ctx context.Context, query *shard.TenantQuery) (tenants []Tenant, hasMore bool, err error) {
+	results, err := s.submitToAllShards(ctx, &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_LIST_TENANTS, TenantQuery: query})
+	states, isUsageIncomplete := map[ids.Tenant][]*shard.TenantState{}, false
+	for _, result := range results {
+		page := result.TenantPage
+		hasMore, isUsageIncomplete = hasMore || page.GetHasMore(), isUsageIncomplete || page.GetIsUsagePartial()
+		for _, state := range page.GetTenants() {
+			if id := state.Usage.GetTenant(); len(id) == len(ids.Tenant{}) {
+				states[ids.Tenant(id)] = append(states[ids.Tenant(id)], state)
+			}
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(states), func(a, b ids.Tenant) int { return bytes.Compare(a[:], b[:]) }) {
+		if len(tenants) == shard.MaxTenantPageLength {
+			return tenants, true, nil
+		}
+		tenant := combineStates(id, states[id], s.options.ShardCount)
+		tenant.IsUsageIncomplete = isUsageIncomplete
+		tenants = append(tenants, tenant)
+	}
+	return tenants, hasMore, err
+}
+
+// combineStates takes the states of the shards that know the tenant.
+func combineStates(id ids.Tenant, states []*shard.TenantState, shardCount int) Tenant {
+	var policies []*custody.Policy
+	var usages []*custody.Usage
+	for _, state := range states {
+		policies, usages = append(policies, state.Policy), append(usages, state.Usage)
+	}
+	joined := custody.Join(policies...)
+	isBehind := func(state *shard.TenantState) bool { return state.IsPolicyTentative || !state.Policy.Includes(joined) }
+	return Tenant{
+		ID: id, Policy: joined, Usage: custody.SumUsage(usages),
+		IsPolicyIncomplete: joined.GetRevision() > 0 && (len(states) < shardCount || slices.ContainsFunc(states, isBehind)),
+	}
+}
+
+// GetTenant also succeeds for a tenant that has neither data nor a policy.
+func (s *Service) GetTenant(ctx context.Context, id ids.Tenant) (Tenant, error) {
+	return s.sampleTenant(ctx, id, min(max(fullSampleTotal/s.options.ShardCount, minFullSampleSize), shard.MaxSampleSize))
+}
+
+func (s *Service) sampleTenant(ctx context.Context, id ids.Tenant, sampleSize int) (Tenant, error) {
+	tenants, _, err := s.queryShards(ctx, &shard.TenantQuery{Tenant: id[:], SampleSize: uint32(sampleSize)})
+	if len(tenants) == 0 {
+		return Tenant{ID: id}, err
+	}
+	return tenants[0], err
+}
+
+// ListTenants returns a page of tenants by ascending id. An empty cursor is the start and the end.
+func (s *Service) ListTenants(ctx context.Context, cursor []byte) (tenants []Tenant, nextCursor []byte, err error) {
+	tenants, hasMore, err := s.queryShards(ctx, &shard.TenantQuery{Tenant: cursor, IsPage: true, SampleSize: smallSampleSize})
+	if hasMore {
+		nextCursor = bytes.Clone(tenants[len(tenants)-1].ID[:])
+	}
+	tenants = slices.DeleteFunc(tenants, func(tenant Tenant) bool { return tenant.ID == ids.AuditTenant })
+	for index := 0; index < len(tenants) && err == nil; index++ {
+		if tenants[index].Usage.StandardError > 0 {
+			tenants[index], err = s.GetTenant(ctx, tenants[index].ID)
+		}
+	}
+	return tenants, nextCursor, err
+}
+
+// ListTenantPolicies returns the policy of each tenant that has one, or a known name.
+func (s *Service) ListTenantPolicies(ctx context.Context) (map[ids.Tenant]*custody.Policy, error) {
+	policies := map[ids.Tenant]*custody.Policy{}
+	for cursor := []byte(nil); ; {
+		tenants, hasMore, err := s.queryShards(ctx, &shard.TenantQuery{Tenant: cursor, IsPage: true})
+		for _, tenant := range tenants {
+			if cursor = tenant.ID[:]; tenant.Policy.SizeVT() > 0 {
+				policies[tenant.ID] = tenant.Policy
+			}
+		}
+		if !hasMore {
+			return policies, err
+		}
+	}
+}
