@@ -92,6 +92,7 @@ func newTombstone(createFingerprint []byte, site ids.Site, birthPosition uint64)
 // writeTombstone takes an envelope whose chain is deleted.
 func (m *machine) writeTombstone(target *history, tombstone *StoredStep) {
 	m.deleteBranchSteps(target.key)
+	m.deleteCustody(target.key)
 	m.mustWriteStep(target, tombstone, mustEncode(tombstone))
 }
 
