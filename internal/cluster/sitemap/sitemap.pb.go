@@ -109,8 +109,10 @@ type MapRecord struct {
 	IsFencedForQuorums bool `protobuf:"varint,31,opt,name=is_fenced_for_quorums,json=isFencedForQuorums,proto3" json:"is_fenced_for_quorums,omitempty"`
 	// Since cluster version 5: when the last complete backup began, or 0.
 	BackupTimeUnixMicro int64 `protobuf:"varint,340,opt,name=backup_time_unix_micro,json=backupTimeUnixMicro,proto3" json:"backup_time_unix_micro,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From clusterversion.ExtendedRules. Absent if the site has no archive.
+	Archive       *ArchiveAttachment `protobuf:"bytes,360,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapRecord) Reset() {
@@ -276,6 +278,118 @@ func (x *MapRecord) GetBackupTimeUnixMicro() int64 {
 	return 0
 }
 
+func (x *MapRecord) GetArchive() *ArchiveAttachment {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+type ArchiveAttachment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id in the archive's object `identity`. It is not 0.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A directory, or s3://BUCKET/PREFIX.
+	Location string `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	// The path of a file that each node has. Empty for a directory.
+	CredentialsFile         string `protobuf:"bytes,3,opt,name=credentials_file,json=credentialsFile,proto3" json:"credentials_file,omitempty"`
+	ArchiveAfterNanoseconds int64  `protobuf:"varint,4,opt,name=archive_after_nanoseconds,json=archiveAfterNanoseconds,proto3" json:"archive_after_nanoseconds,omitempty"`
+	IsEvictionEnabled       bool   `protobuf:"varint,5,opt,name=is_eviction_enabled,json=isEvictionEnabled,proto3" json:"is_eviction_enabled,omitempty"`
+	// The attachment follows the configuration, because no operator has replaced it.
+	IsConfigured bool `protobuf:"varint,6,opt,name=is_configured,json=isConfigured,proto3" json:"is_configured,omitempty"`
+	// Each shard runs an audit, or a scrub, unless its last one has started at or after this time.
+	AuditRequestTimeUnixMicro int64 `protobuf:"varint,7,opt,name=audit_request_time_unix_micro,json=auditRequestTimeUnixMicro,proto3" json:"audit_request_time_unix_micro,omitempty"`
+	ScrubRequestTimeUnixMicro int64 `protobuf:"varint,8,opt,name=scrub_request_time_unix_micro,json=scrubRequestTimeUnixMicro,proto3" json:"scrub_request_time_unix_micro,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
+}
+
+func (x *ArchiveAttachment) Reset() {
+	*x = ArchiveAttachment{}
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveAttachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveAttachment) ProtoMessage() {}
+
+func (x *ArchiveAttachment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveAttachment.ProtoReflect.Descriptor instead.
+func (*ArchiveAttachment) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchiveAttachment) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ArchiveAttachment) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *ArchiveAttachment) GetCredentialsFile() string {
+	if x != nil {
+		return x.CredentialsFile
+	}
+	return ""
+}
+
+func (x *ArchiveAttachment) GetArchiveAfterNanoseconds() int64 {
+	if x != nil {
+		return x.ArchiveAfterNanoseconds
+	}
+	return 0
+}
+
+func (x *ArchiveAttachment) GetIsEvictionEnabled() bool {
+	if x != nil {
+		return x.IsEvictionEnabled
+	}
+	return false
+}
+
+func (x *ArchiveAttachment) GetIsConfigured() bool {
+	if x != nil {
+		return x.IsConfigured
+	}
+	return false
+}
+
+func (x *ArchiveAttachment) GetAuditRequestTimeUnixMicro() int64 {
+	if x != nil {
+		return x.AuditRequestTimeUnixMicro
+	}
+	return 0
+}
+
+func (x *ArchiveAttachment) GetScrubRequestTimeUnixMicro() int64 {
+	if x != nil {
+		return x.ScrubRequestTimeUnixMicro
+	}
+	return 0
+}
+
 type MemberRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -298,7 +412,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[1]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +424,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[1]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +437,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MemberRecord) GetNode() uint32 {
@@ -424,7 +538,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[2]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +550,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[2]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +563,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupRecord) GetGeneration() uint64 {
@@ -525,7 +639,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[3]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +651,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[3]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +664,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaRecord) GetNode() uint32 {
@@ -579,7 +693,7 @@ type FilePlacement struct {
 
 func (x *FilePlacement) Reset() {
 	*x = FilePlacement{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[4]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +705,7 @@ func (x *FilePlacement) String() string {
 func (*FilePlacement) ProtoMessage() {}
 
 func (x *FilePlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[4]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +718,7 @@ func (x *FilePlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilePlacement.ProtoReflect.Descriptor instead.
 func (*FilePlacement) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FilePlacement) GetVersion() uint64 {
@@ -635,7 +749,7 @@ type FileGroupRecord struct {
 
 func (x *FileGroupRecord) Reset() {
 	*x = FileGroupRecord{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[5]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +761,7 @@ func (x *FileGroupRecord) String() string {
 func (*FileGroupRecord) ProtoMessage() {}
 
 func (x *FileGroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[5]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +774,7 @@ func (x *FileGroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileGroupRecord.ProtoReflect.Descriptor instead.
 func (*FileGroupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FileGroupRecord) GetNodes() []uint32 {
@@ -710,7 +824,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[6]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +836,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[6]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +849,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Identity) GetClusterId() string {
@@ -773,7 +887,7 @@ type CacheRecord struct {
 
 func (x *CacheRecord) Reset() {
 	*x = CacheRecord{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[7]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +899,7 @@ func (x *CacheRecord) String() string {
 func (*CacheRecord) ProtoMessage() {}
 
 func (x *CacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[7]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +912,7 @@ func (x *CacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheRecord.ProtoReflect.Descriptor instead.
 func (*CacheRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CacheRecord) GetFormatVersion() uint32 {
@@ -840,7 +954,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[8]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +966,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[8]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +979,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeStateRequest) GetSender() *Identity {
@@ -911,7 +1025,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[9]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1037,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[9]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1050,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeState) GetStoreId() uint64 {
@@ -1035,7 +1149,7 @@ type ReplicaStatesRequest struct {
 
 func (x *ReplicaStatesRequest) Reset() {
 	*x = ReplicaStatesRequest{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[10]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1161,7 @@ func (x *ReplicaStatesRequest) String() string {
 func (*ReplicaStatesRequest) ProtoMessage() {}
 
 func (x *ReplicaStatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[10]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1174,7 @@ func (x *ReplicaStatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatesRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaStatesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaStatesRequest) GetMapVersion() uint64 {
@@ -1101,7 +1215,7 @@ type ReplicaStates struct {
 
 func (x *ReplicaStates) Reset() {
 	*x = ReplicaStates{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[11]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1227,7 @@ func (x *ReplicaStates) String() string {
 func (*ReplicaStates) ProtoMessage() {}
 
 func (x *ReplicaStates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[11]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1240,7 @@ func (x *ReplicaStates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStates.ProtoReflect.Descriptor instead.
 func (*ReplicaStates) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaStates) GetGroups() map[uint32]*ReplicaState {
@@ -1171,7 +1285,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[12]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1297,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[12]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1310,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaState) GetVoters() []*ReplicaRecord {
@@ -1237,7 +1351,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[13]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1363,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[13]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1376,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportRequest) GetIsComplete() bool {
@@ -1288,7 +1402,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[14]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1414,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[14]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1427,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Report) GetFiles() []*FileProgressRecord {
@@ -1358,7 +1472,7 @@ type FileProgressRecord struct {
 
 func (x *FileProgressRecord) Reset() {
 	*x = FileProgressRecord{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[15]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1484,7 @@ func (x *FileProgressRecord) String() string {
 func (*FileProgressRecord) ProtoMessage() {}
 
 func (x *FileProgressRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[15]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1497,7 @@ func (x *FileProgressRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileProgressRecord.ProtoReflect.Descriptor instead.
 func (*FileProgressRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FileProgressRecord) GetGroup() uint32 {
@@ -1432,7 +1546,7 @@ type LedGroup struct {
 
 func (x *LedGroup) Reset() {
 	*x = LedGroup{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[16]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1558,7 @@ func (x *LedGroup) String() string {
 func (*LedGroup) ProtoMessage() {}
 
 func (x *LedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[16]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1571,7 @@ func (x *LedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedGroup.ProtoReflect.Descriptor instead.
 func (*LedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LedGroup) GetVoters() []uint32 {
@@ -1484,7 +1598,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[17]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1610,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[17]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1623,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoveryReport) GetWaits() []string {
@@ -1531,7 +1645,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[18]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1657,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[18]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1670,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoveryRequest) GetIsLossless() bool {
@@ -1577,7 +1691,7 @@ var File_internal_cluster_sitemap_sitemap_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\xf0\x06\n" +
+	"&internal/cluster/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\xb2\a\n" +
 	"\tMapRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbootstrap_id\x18\x02 \x01(\x06R\vbootstrapId\x12\x18\n" +
@@ -1598,7 +1712,17 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\rremoved_nodes\x18\x16 \x03(\rR\fremovedNodes\x124\n" +
 	"\x16version_before_restart\x18\x1e \x01(\x04R\x14versionBeforeRestart\x121\n" +
 	"\x15is_fenced_for_quorums\x18\x1f \x01(\bR\x12isFencedForQuorums\x124\n" +
-	"\x16backup_time_unix_micro\x18\xd4\x02 \x01(\x03R\x13backupTimeUnixMicro\"\xf5\x02\n" +
+	"\x16backup_time_unix_micro\x18\xd4\x02 \x01(\x03R\x13backupTimeUnixMicro\x12@\n" +
+	"\aarchive\x18\xe8\x02 \x01(\v2%.serafin.sitemap.v1.ArchiveAttachmentR\aarchive\"\xff\x02\n" +
+	"\x11ArchiveAttachment\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
+	"\blocation\x18\x02 \x01(\tR\blocation\x12)\n" +
+	"\x10credentials_file\x18\x03 \x01(\tR\x0fcredentialsFile\x12:\n" +
+	"\x19archive_after_nanoseconds\x18\x04 \x01(\x03R\x17archiveAfterNanoseconds\x12.\n" +
+	"\x13is_eviction_enabled\x18\x05 \x01(\bR\x11isEvictionEnabled\x12#\n" +
+	"\ris_configured\x18\x06 \x01(\bR\fisConfigured\x12@\n" +
+	"\x1daudit_request_time_unix_micro\x18\a \x01(\x03R\x19auditRequestTimeUnixMicro\x12@\n" +
+	"\x1dscrub_request_time_unix_micro\x18\b \x01(\x03R\x19scrubRequestTimeUnixMicro\"\xf5\x02\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x12\n" +
@@ -1734,57 +1858,59 @@ func file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_sitemap_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_sitemap_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_cluster_sitemap_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_sitemap_sitemap_proto_goTypes = []any{
 	(GroupState)(0),              // 0: serafin.sitemap.v1.GroupState
 	(*MapRecord)(nil),            // 1: serafin.sitemap.v1.MapRecord
-	(*MemberRecord)(nil),         // 2: serafin.sitemap.v1.MemberRecord
-	(*GroupRecord)(nil),          // 3: serafin.sitemap.v1.GroupRecord
-	(*ReplicaRecord)(nil),        // 4: serafin.sitemap.v1.ReplicaRecord
-	(*FilePlacement)(nil),        // 5: serafin.sitemap.v1.FilePlacement
-	(*FileGroupRecord)(nil),      // 6: serafin.sitemap.v1.FileGroupRecord
-	(*Identity)(nil),             // 7: serafin.sitemap.v1.Identity
-	(*CacheRecord)(nil),          // 8: serafin.sitemap.v1.CacheRecord
-	(*NodeStateRequest)(nil),     // 9: serafin.sitemap.v1.NodeStateRequest
-	(*NodeState)(nil),            // 10: serafin.sitemap.v1.NodeState
-	(*ReplicaStatesRequest)(nil), // 11: serafin.sitemap.v1.ReplicaStatesRequest
-	(*ReplicaStates)(nil),        // 12: serafin.sitemap.v1.ReplicaStates
-	(*ReplicaState)(nil),         // 13: serafin.sitemap.v1.ReplicaState
-	(*ReportRequest)(nil),        // 14: serafin.sitemap.v1.ReportRequest
-	(*Report)(nil),               // 15: serafin.sitemap.v1.Report
-	(*FileProgressRecord)(nil),   // 16: serafin.sitemap.v1.FileProgressRecord
-	(*LedGroup)(nil),             // 17: serafin.sitemap.v1.LedGroup
-	(*RecoveryReport)(nil),       // 18: serafin.sitemap.v1.RecoveryReport
-	(*RecoveryRequest)(nil),      // 19: serafin.sitemap.v1.RecoveryRequest
-	nil,                          // 20: serafin.sitemap.v1.ReplicaStates.GroupsEntry
-	nil,                          // 21: serafin.sitemap.v1.Report.LedGroupsEntry
+	(*ArchiveAttachment)(nil),    // 2: serafin.sitemap.v1.ArchiveAttachment
+	(*MemberRecord)(nil),         // 3: serafin.sitemap.v1.MemberRecord
+	(*GroupRecord)(nil),          // 4: serafin.sitemap.v1.GroupRecord
+	(*ReplicaRecord)(nil),        // 5: serafin.sitemap.v1.ReplicaRecord
+	(*FilePlacement)(nil),        // 6: serafin.sitemap.v1.FilePlacement
+	(*FileGroupRecord)(nil),      // 7: serafin.sitemap.v1.FileGroupRecord
+	(*Identity)(nil),             // 8: serafin.sitemap.v1.Identity
+	(*CacheRecord)(nil),          // 9: serafin.sitemap.v1.CacheRecord
+	(*NodeStateRequest)(nil),     // 10: serafin.sitemap.v1.NodeStateRequest
+	(*NodeState)(nil),            // 11: serafin.sitemap.v1.NodeState
+	(*ReplicaStatesRequest)(nil), // 12: serafin.sitemap.v1.ReplicaStatesRequest
+	(*ReplicaStates)(nil),        // 13: serafin.sitemap.v1.ReplicaStates
+	(*ReplicaState)(nil),         // 14: serafin.sitemap.v1.ReplicaState
+	(*ReportRequest)(nil),        // 15: serafin.sitemap.v1.ReportRequest
+	(*Report)(nil),               // 16: serafin.sitemap.v1.Report
+	(*FileProgressRecord)(nil),   // 17: serafin.sitemap.v1.FileProgressRecord
+	(*LedGroup)(nil),             // 18: serafin.sitemap.v1.LedGroup
+	(*RecoveryReport)(nil),       // 19: serafin.sitemap.v1.RecoveryReport
+	(*RecoveryRequest)(nil),      // 20: serafin.sitemap.v1.RecoveryRequest
+	nil,                          // 21: serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	nil,                          // 22: serafin.sitemap.v1.Report.LedGroupsEntry
 }
 var file_internal_cluster_sitemap_sitemap_proto_depIdxs = []int32{
-	2,  // 0: serafin.sitemap.v1.MapRecord.members:type_name -> serafin.sitemap.v1.MemberRecord
-	3,  // 1: serafin.sitemap.v1.MapRecord.map_group:type_name -> serafin.sitemap.v1.GroupRecord
-	3,  // 2: serafin.sitemap.v1.MapRecord.shards:type_name -> serafin.sitemap.v1.GroupRecord
-	5,  // 3: serafin.sitemap.v1.MapRecord.files:type_name -> serafin.sitemap.v1.FilePlacement
-	2,  // 4: serafin.sitemap.v1.MapRecord.invited:type_name -> serafin.sitemap.v1.MemberRecord
-	0,  // 5: serafin.sitemap.v1.GroupRecord.state:type_name -> serafin.sitemap.v1.GroupState
-	4,  // 6: serafin.sitemap.v1.GroupRecord.replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
-	4,  // 7: serafin.sitemap.v1.GroupRecord.departing:type_name -> serafin.sitemap.v1.ReplicaRecord
-	4,  // 8: serafin.sitemap.v1.GroupRecord.initial_replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
-	6,  // 9: serafin.sitemap.v1.FilePlacement.groups:type_name -> serafin.sitemap.v1.FileGroupRecord
-	7,  // 10: serafin.sitemap.v1.CacheRecord.identity:type_name -> serafin.sitemap.v1.Identity
-	1,  // 11: serafin.sitemap.v1.CacheRecord.map:type_name -> serafin.sitemap.v1.MapRecord
-	7,  // 12: serafin.sitemap.v1.NodeStateRequest.sender:type_name -> serafin.sitemap.v1.Identity
-	20, // 13: serafin.sitemap.v1.ReplicaStates.groups:type_name -> serafin.sitemap.v1.ReplicaStates.GroupsEntry
-	4,  // 14: serafin.sitemap.v1.ReplicaState.voters:type_name -> serafin.sitemap.v1.ReplicaRecord
-	4,  // 15: serafin.sitemap.v1.ReplicaState.quarantined:type_name -> serafin.sitemap.v1.ReplicaRecord
-	16, // 16: serafin.sitemap.v1.Report.files:type_name -> serafin.sitemap.v1.FileProgressRecord
-	21, // 17: serafin.sitemap.v1.Report.led_groups:type_name -> serafin.sitemap.v1.Report.LedGroupsEntry
-	13, // 18: serafin.sitemap.v1.ReplicaStates.GroupsEntry.value:type_name -> serafin.sitemap.v1.ReplicaState
-	17, // 19: serafin.sitemap.v1.Report.LedGroupsEntry.value:type_name -> serafin.sitemap.v1.LedGroup
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 0: serafin.sitemap.v1.MapRecord.members:type_name -> serafin.sitemap.v1.MemberRecord
+	4,  // 1: serafin.sitemap.v1.MapRecord.map_group:type_name -> serafin.sitemap.v1.GroupRecord
+	4,  // 2: serafin.sitemap.v1.MapRecord.shards:type_name -> serafin.sitemap.v1.GroupRecord
+	6,  // 3: serafin.sitemap.v1.MapRecord.files:type_name -> serafin.sitemap.v1.FilePlacement
+	3,  // 4: serafin.sitemap.v1.MapRecord.invited:type_name -> serafin.sitemap.v1.MemberRecord
+	2,  // 5: serafin.sitemap.v1.MapRecord.archive:type_name -> serafin.sitemap.v1.ArchiveAttachment
+	0,  // 6: serafin.sitemap.v1.GroupRecord.state:type_name -> serafin.sitemap.v1.GroupState
+	5,  // 7: serafin.sitemap.v1.GroupRecord.replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
+	5,  // 8: serafin.sitemap.v1.GroupRecord.departing:type_name -> serafin.sitemap.v1.ReplicaRecord
+	5,  // 9: serafin.sitemap.v1.GroupRecord.initial_replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
+	7,  // 10: serafin.sitemap.v1.FilePlacement.groups:type_name -> serafin.sitemap.v1.FileGroupRecord
+	8,  // 11: serafin.sitemap.v1.CacheRecord.identity:type_name -> serafin.sitemap.v1.Identity
+	1,  // 12: serafin.sitemap.v1.CacheRecord.map:type_name -> serafin.sitemap.v1.MapRecord
+	8,  // 13: serafin.sitemap.v1.NodeStateRequest.sender:type_name -> serafin.sitemap.v1.Identity
+	21, // 14: serafin.sitemap.v1.ReplicaStates.groups:type_name -> serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	5,  // 15: serafin.sitemap.v1.ReplicaState.voters:type_name -> serafin.sitemap.v1.ReplicaRecord
+	5,  // 16: serafin.sitemap.v1.ReplicaState.quarantined:type_name -> serafin.sitemap.v1.ReplicaRecord
+	17, // 17: serafin.sitemap.v1.Report.files:type_name -> serafin.sitemap.v1.FileProgressRecord
+	22, // 18: serafin.sitemap.v1.Report.led_groups:type_name -> serafin.sitemap.v1.Report.LedGroupsEntry
+	14, // 19: serafin.sitemap.v1.ReplicaStates.GroupsEntry.value:type_name -> serafin.sitemap.v1.ReplicaState
+	18, // 20: serafin.sitemap.v1.Report.LedGroupsEntry.value:type_name -> serafin.sitemap.v1.LedGroup
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_sitemap_sitemap_proto_init() }
@@ -1798,7 +1924,7 @@ func file_internal_cluster_sitemap_sitemap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_sitemap_sitemap_proto_rawDesc), len(file_internal_cluster_sitemap_sitemap_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,6 +72,12 @@ const (
 	prefixExpress = 'x'
 	// prefixExpressEnvelope and an envelope key exist from its first express copy until the mirror passes one.
 	prefixExpressEnvelope = 'y'
+	// prefixLocator and an envelope key map to a Locator.
+	prefixLocator = 'A'
+	// prefixDue, the time of its last step and an envelope key exist while a terminal envelope may need a bundle.
+	prefixDue = 'D'
+	// prefixErasure, a time and an envelope key exist until the bundles of that purged envelope are erased.
+	prefixErasure = 'E'
 )
 
 // seededPrefixes holds, in order, the rows that are equal at both sites. A snapshot for the peer copies them.

@@ -148,6 +148,8 @@ type Options struct {
 	IsRecentlyFenced func() bool
 	// IsWitnessResponsive may be nil. While it returns true, a Detach that would keep creates waits for a call of QueryGrants.
 	IsWitnessResponsive func() bool
+	// Archive may be nil.
+	Archive Archive
 	// IsSpaceLow may be nil. While it returns true, the leader stores no new step of either site, except purges and expiries of its own.
 	IsSpaceLow func() bool
 }

@@ -53,6 +53,6 @@ func (m *machine) releaseOwedFiles(record *OwedRecord) {
 		}
 	}
 	if !m.owesFiles() {
-		m.header.MissingFiles = nil
+		m.header.MissingFiles, m.header.FormerArchiveId = nil, 0
 	}
 }

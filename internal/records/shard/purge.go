@@ -93,6 +93,7 @@ func newTombstone(createFingerprint []byte, site ids.Site, birthPosition uint64)
 func (m *machine) writeTombstone(target *history, tombstone *StoredStep) {
 	m.deleteBranchSteps(target.key)
 	m.deleteCustody(target.key)
+	m.releaseBundles(target.key)
 	m.mustWriteStep(target, tombstone, mustEncode(tombstone))
 }
 

@@ -93,8 +93,10 @@ func (r *hostedReplica) Close() {
 	close(r.closed)
 }
 
+func (r *hostedReplica) prepareReadOfAllRows() { r.group.PrepareRead(r.prefix, append(r.prefix, 0xff)) }
+
 func (r *hostedReplica) NewSnapshot() shard.Snapshot {
-	r.group.PrepareRead(r.prefix, append(r.prefix, 0xff))
+	r.prepareReadOfAllRows()
 	return r.openSnapshot()
 }
 
