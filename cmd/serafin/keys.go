@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -83,7 +85,7 @@ func newKeysListCommand() (command *cobra.Command) {
 
 func hasEqualKeys(left, right *keychange.Summary) bool {
 	return slices.Equal(left.RevokedTokenIDs, right.RevokedTokenIDs) && slices.Equal(left.RetiredTokenKeyIDs, right.RetiredTokenKeyIDs) &&
-		left.NewestTokenKeyID == right.NewestTokenKeyID && left.CurrentSealKeyID == right.CurrentSealKeyID
+		maps.EqualFunc(left.RevokedTenants, right.RevokedTenants, time.Time.Equal) && left.NewestTokenKeyID == right.NewestTokenKeyID && left.CurrentSealKeyID == right.CurrentSealKeyID
 }
 
 func printKeys(output io.Writer, result *admin.KeyResult, currentTokenKeyID string) error {
@@ -102,6 +104,9 @@ func printKeys(output io.Writer, result *admin.KeyResult, currentTokenKeyID stri
 	printRows("token key", newest.TokenKeyIDs, currentTokenKeyID, "accepted")
 	printRows("token key", newest.RetiredTokenKeyIDs, "", "retired")
 	printRows("token", newest.RevokedTokenIDs, "", "revoked")
+	for _, name := range slices.Sorted(maps.Keys(newest.RevokedTenants)) {
+		fmt.Fprintf(table, "tenant\t%q\ttokens revoked up to %s\n", name, newest.RevokedTenants[name].Format(time.RFC3339))
+	}
 	for _, summary := range result.Summaries {
 		if summary.ChangeCount < newest.ChangeCount {
 			fmt.Fprintf(table, "Node %s has only %d of %d changes.\n", summary.Node, summary.ChangeCount, newest.ChangeCount)

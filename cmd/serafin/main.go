@@ -47,6 +47,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newExplainCommand(),
 		newKeysCommand(),
+		newCertCommand(),
 		newVersionCommand(),
 		newSiteCommand(),
 		newForkCommand(),

@@ -35,7 +35,7 @@ func startUnchangingNodes(t *testing.T, serveWrite func(http.ResponseWriter, *ht
 		process, err := config.LoadProcess(filepath.Join(directory, "..", node.Name))
 		require.NoError(t, err)
 		site := nodeapi.SiteNodes{}
-		keys := keychange.Summary{Node: process.Self, TokenKeyIDs: []string{process.TokenKeys.Keys[0].KeyID}, Certificate: process.Certificate.Certificate[0]}
+		keys := keychange.Summary{Node: process.Self, TokenKeyIDs: []string{process.TokenKeys.Keys[0].KeyID}, Certificate: process.GetCertificates().Peer.Certificate[0]}
 		keys.TokenKeyIDs = append(keys.TokenKeyIDs, "earlier")
 		for _, member := range process.Nodes {
 			if keys.Members = append(keys.Members, member.ID); member.ID.GetSite() == ids.SiteA {

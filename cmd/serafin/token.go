@@ -3,8 +3,11 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,7 +26,7 @@ func newTokenCommand() *cobra.Command {
 	var lifetime time.Duration
 	command := &cobra.Command{
 		Use:   "token --dir OPERATOR_DIR (--tenant NAME [--scope LIST] | --operator [--read-only])",
-		Short: "Issue, inspect or revoke a bearer token",
+		Short: "Issue, inspect, renew or revoke a bearer token",
 		Long:  "Prints a new bearer token for a tenant or an operator. Its id, which revokes it, goes to standard error.",
 		Args:  cobra.NoArgs,
 	}
@@ -54,7 +57,7 @@ func newTokenCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("tenant", "operator")
 	command.MarkFlagsMutuallyExclusive("tenant", "operator")
 	command.MarkFlagsMutuallyExclusive("scope", "operator")
-	command.AddCommand(newTokenInspectCommand(), newTokenRevokeCommand())
+	command.AddCommand(newTokenInspectCommand(), newTokenRenewCommand(), newTokenRevokeCommand())
 	return command
 }
 
@@ -92,8 +95,37 @@ func printTokenInfo(output io.Writer, token string, isJSON bool) error {
 	return err
 }
 
+func newTokenRenewCommand() *cobra.Command {
+	command := &cobra.Command{Use: "renew --dir OPERATOR_DIR", Short: "Replace the tokens in the operator directory's cluster.json, also expired ones", Args: cobra.NoArgs}
+	lifetime := command.Flags().Duration("lifetime", defaultTokenLifetime, "time until the new tokens expire")
+	setAdministratorRun(command, func(ctx context.Context, administrator *admin.KeyAdministrator, _ []string) error {
+		file, err := administrator.RenewTokens(ctx, *lifetime)
+		if err != nil {
+			return err
+		}
+		if file.OperatorToken != "" {
+			err = printTokenInfo(command.OutOrStdout(), file.OperatorToken, false)
+		}
+		for _, name := range slices.Sorted(maps.Keys(file.Tokens)) {
+			err = errors.Join(err, printTokenInfo(command.OutOrStdout(), file.Tokens[name], false))
+		}
+		return err
+	})
+	return withDirectoryLock(command)
+}
+
 func newTokenRevokeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke (TOKEN | TOKEN_ID | -) --dir OPERATOR_DIR", Short: "Permanently reject one token at both sites", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "revoke (TOKEN | TOKEN_ID | - | --tenant NAME) --dir OPERATOR_DIR", Short: "Permanently reject one token, or all of a tenant, at both sites"}
+	tenantName := command.Flags().String("tenant", "", "revoke all tokens that have been issued for this tenant; later ones are valid")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if !command.Flags().Changed("tenant") {
+			return cobra.ExactArgs(1)(command, arguments)
+		}
+		if len(arguments) > 0 {
+			return errors.New("--tenant takes no token as an argument")
+		}
+		return nil
+	}
 	command.Long = command.Short + `.
 
 With -, the token is read from standard input. A token is checked first. An id cannot be, so a mistyped one revokes nothing.
@@ -101,6 +133,9 @@ With -, the token is read from standard input. A token is checked first. An id c
 The exit status is 0 only once a majority of each site has stored the revocation. Otherwise the nodes that were
 reached reject the token, and the error names the site that may still accept it.`
 	setAdministratorRun(command, func(ctx context.Context, administrator *admin.KeyAdministrator, arguments []string) error {
+		if len(arguments) == 0 {
+			return administrator.RevokeTenantTokens(ctx, *tenantName)
+		}
 		if arguments[0] != "-" {
 			return administrator.RevokeToken(ctx, arguments[0])
 		}

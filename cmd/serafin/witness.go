@@ -67,5 +67,6 @@ func runWitness(ctx context.Context, configDirectory, dataDirectory string) erro
 	if process.Self != ids.Witness {
 		return fmt.Errorf("--config %s is the configuration of node %s, not of the witness", configDirectory, process.Self)
 	}
+	go process.WatchCertificates(ctx)
 	return node.RunWitness(ctx, node.NewSystemEnvironment(), process, dataDirectory)
 }

@@ -228,6 +228,22 @@ groups:
           summary: "A key change or a revocation has not reached all nodes."
           runbook: runbook.md#link
 
+      - alert: SerafinCertificateExpiring
+        expr: min by (process, file) (serafin_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.file }} of {{ $labels.process }} expires within 21 days."
+          runbook: runbook.md#expiry
+
+      - alert: SerafinTokenExpiring
+        expr: max(serafin_expiring_tokens) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A token in use expires soon. serafin status names it."
+          runbook: runbook.md#expiry
+
       - alert: SerafinCleanupStalled
         expr: max by (site) (increase(serafin_gc_rounds_total[1d])) == 0
         for: 1d

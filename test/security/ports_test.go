@@ -154,11 +154,11 @@ func testPeerCertificate(t *testing.T, cluster *testcluster.Cluster) {
 	for name, certificate := range map[string]tls.Certificate{
 		"none":              {},
 		"foreign authority": foreignCertificate,
-		"wrong private key": {Certificate: process.Certificate.Certificate, PrivateKey: foreignCertificate.PrivateKey},
+		"wrong private key": {Certificate: process.GetCertificates().Peer.Certificate, PrivateKey: foreignCertificate.PrivateKey},
 	} {
-		changed := *process
-		changed.Certificate = certificate
-		untrusted := startTransport(t, &changed)
+		changed := loadProcess(t, cluster, "a1")
+		changed.GetCertificates().Peer = certificate
+		untrusted := startTransport(t, changed)
 		for _, target := range targets {
 			cluster.WaitUntil("a member reaches "+target.String(), func() error { return checkReachable(t, member, target) })
 			require.Error(t, checkReachable(t, untrusted, target), "%s accepted the certificate %q", target, name)

@@ -56,7 +56,7 @@ func (a *KeyAdministrator) RotateTokenKey(ctx context.Context) error {
 	if err := atomicfile.WriteJSON(filepath.Join(a.directory, tokenKeySequenceFileName), sequence, atomicfile.Sync); err != nil {
 		return err
 	}
-	if err := a.operator.ReplaceTokenKey(key, func(id string) bool { return slices.Contains(result.Newest.RevokedTokenIDs, id) }); err != nil {
+	if err := a.operator.ReplaceTokenKey(key, result.isTokenRevoked); err != nil {
 		return err
 	}
 	a.printResult(result, "Token key %s is accepted", key.KeyID)

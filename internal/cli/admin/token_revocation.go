@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/domain/auth"
@@ -28,6 +29,27 @@ func (a *KeyAdministrator) RevokeToken(ctx context.Context, tokenOrID string) (e
 		fmt.Fprintln(a.output, "The id cannot be checked, because issued tokens are not recorded. If it is mistyped, the token is still valid; pass the token itself to be certain.")
 	}
 	return result.checkBothSites("the token")
+}
+
+// RevokeTenantTokens makes every node reject the tokens that have been issued for a tenant so far.
+func (a *KeyAdministrator) RevokeTenantTokens(ctx context.Context, tenantName string) error {
+	if err := auth.CheckTenantName(tenantName); err != nil {
+		return err
+	}
+	change := keychange.Change{Kind: keychange.RevokeTenantTokens, ID: tenantName, Time: time.Now().UTC().Truncate(time.Microsecond)}
+	result, err := a.publishChange(ctx, change)
+	if err != nil {
+		return err
+	}
+	a.printResult(result, "The tokens of tenant %q that were issued up to %s are revoked", tenantName, change.Time.Format(time.RFC3339Nano))
+	return result.checkBothSites("the tokens")
+}
+
+// isTokenRevoked reports whether any node has revoked token.
+func (r *KeyResult) isTokenRevoked(token auth.TokenInfo) bool {
+	return slices.ContainsFunc(r.Summaries, func(summary *keychange.Summary) bool {
+		return slices.Contains(summary.RevokedTokenIDs, token.ID) || auth.Revocations{TimesByTenantName: summary.RevokedTenants}.IsRevoked(token)
+	})
 }
 
 // verifyToken returns the id of token, if a node accepts the token or has revoked it.

@@ -4,11 +4,11 @@ import (
 	"crypto"
 	"crypto/x509"
 	"path/filepath"
+	"time"
 
 	"github.com/go-jose/go-jose/v4"
 
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/internal/domain/auth"
 )
 
@@ -24,10 +24,22 @@ func (o *Operator) GetRoots() *x509.CertPool {
 
 // ReplaceTokenKey makes key sign all further tokens. It signs the tokens of the cluster file again,
 // with the same claims and new ids, except for those that isRevoked reports.
-func (o *Operator) ReplaceTokenKey(key jose.JSONWebKey, isRevoked func(tokenID string) bool) (err error) {
+func (o *Operator) ReplaceTokenKey(key jose.JSONWebKey, isRevoked func(auth.TokenInfo) bool) error {
+	if err := o.reissueTokens(isRevoked, func(claims auth.Claims) (string, error) { return auth.IssueToken(key, claims) }); err != nil {
+		return err
+	}
+	return atomicfile.WriteJSON(filepath.Join(o.directory, tokenKeyFileName), key, atomicfile.Sync)
+}
+
+// RenewTokens replaces the tokens of the cluster file by ones that expire after lifetime, except for those that isRevoked reports.
+func (o *Operator) RenewTokens(lifetime time.Duration, isRevoked func(auth.TokenInfo) bool) error {
+	return o.reissueTokens(isRevoked, func(claims auth.Claims) (string, error) { return IssueToken(o.directory, claims, lifetime) })
+}
+
+func (o *Operator) reissueTokens(isRevoked func(auth.TokenInfo) bool, issueToken func(auth.Claims) (string, error)) (err error) {
 	reissueToken := func(token string) (string, error) {
-		if info, err := auth.InspectToken(token); err == nil && !isRevoked(info.ID) {
-			return auth.IssueToken(key, info.Claims)
+		if info, err := auth.InspectToken(token); err == nil && !isRevoked(info) {
+			return issueToken(info.Claims)
 		}
 		return token, nil
 	}
@@ -40,8 +52,5 @@ func (o *Operator) ReplaceTokenKey(key jose.JSONWebKey, isRevoked func(tokenID s
 			return err
 		}
 	}
-	if err := atomicfile.WriteJSON(filepath.Join(o.directory, clusterfile.Name), file, atomicfile.Sync); err != nil {
-		return err
-	}
-	return atomicfile.WriteJSON(filepath.Join(o.directory, tokenKeyFileName), key, atomicfile.Sync)
+	return o.writeClusterFile()
 }

@@ -65,6 +65,9 @@ func (o *Operator) PlanNode(id ids.NodeID, machine Machine, others []config.Node
 	layout.addProcess(id, machine)
 	plan := &NodePlan{Node: layout.Cluster.Nodes[len(others)], Settings: layout.Processes[0], Cluster: layout.Cluster}
 	plan.Settings.IsBehindTLSProxy = o.isBehindTLSProxy()
+	if plan.Settings.NeedsAPITLS() && o.lacksExternalCertificate() && o.ClusterFile.CAPEM != "" {
+		return nil, errors.New("the other nodes serve your own API certificate; pass it with --api-certificate and --api-key")
+	}
 	return plan, plan.Cluster.ValidateNewNodes(plan.Node)
 }
 
@@ -93,8 +96,8 @@ func (o *Operator) IssueNode(outputDirectory string, plan *NodePlan) error {
 	if err != nil {
 		return fmt.Errorf("issue the directory of node %s: %w", plan.Node.ID, err)
 	}
-	if plan.Settings.NeedsAPITLS() && o.ClusterFile.CAPEM == "" {
-		o.ClusterFile.CAPEM = o.keys.getAPITrustAnchor()
+	if plan.Settings.NeedsAPITLS() {
+		o.addTrustAnchor()
 	}
 	return o.replaceClientNode(plan.Node.ID, newClientNode(plan.Node, plan.Settings))
 }
@@ -116,6 +119,10 @@ func (o *Operator) ForgetNode(id ids.NodeID) error { return o.replaceClientNode(
 func (o *Operator) replaceClientNode(id ids.NodeID, replacement ...clusterfile.Node) error {
 	o.ClusterFile.Nodes = slices.DeleteFunc(slices.Clone(o.ClusterFile.Nodes), func(node clusterfile.Node) bool { return node.Name == id.String() })
 	o.ClusterFile.Nodes = append(o.ClusterFile.Nodes, replacement...)
+	return o.writeClusterFile()
+}
+
+func (o *Operator) writeClusterFile() error {
 	return atomicfile.WriteJSON(filepath.Join(o.directory, clusterfile.Name), o.ClusterFile, atomicfile.Sync)
 }
 

@@ -31,6 +31,8 @@ const (
 	directoryMode        = 0o700
 )
 
+var errUnusedAPICertificate = errors.New("an API certificate was given, but no node serves TLS: all listen on loopback or are behind a TLS proxy")
+
 // Options describes a new cluster.
 type Options struct {
 	Machines                    []Machine
@@ -113,7 +115,7 @@ func newClusterFile(layout *Layout, keys *secrets, options Options) (*clusterfil
 		file.Nodes = append(file.Nodes, newClientNode(node, settings))
 	}
 	if keys.apiCertificate != nil && file.CAPEM == "" {
-		return nil, errors.New("an API certificate was given, but no node serves TLS: all listen on loopback or are behind a TLS proxy")
+		return nil, errUnusedAPICertificate
 	}
 	return file, nil
 }
@@ -160,16 +162,19 @@ func createAtomically(path string, populate func(root string) error) error {
 	if err := populate(root); err != nil {
 		return err
 	}
-	err = filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
-		return errors.Join(err, atomicfile.SyncPath(vfs.Default, path))
-	})
-	if err != nil {
+	if err := syncTree(root); err != nil {
 		return err
 	}
 	if err := os.Rename(root, path); err != nil {
 		return err
 	}
 	return atomicfile.SyncPath(vfs.Default, parent)
+}
+
+func syncTree(root string) error {
+	return filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		return errors.Join(err, atomicfile.SyncPath(vfs.Default, path))
+	})
 }
 
 // writeJSON leaves the fsync to createAtomically.

@@ -50,7 +50,7 @@ func createAndLoad(t *testing.T, options Options) (string, *config.Process, *clu
 func requireTrustedAPI(t *testing.T, process *config.Process, file *clusterfile.File) {
 	client, err := file.NewTLSConfig()
 	require.NoError(t, err)
-	_, err = process.APITLS.Certificates[0].Leaf.Verify(x509.VerifyOptions{DNSName: "store.example", Roots: client.RootCAs})
+	_, err = process.GetCertificates().API.Leaf.Verify(x509.VerifyOptions{DNSName: "store.example", Roots: client.RootCAs})
 	require.NoError(t, err)
 }
 
@@ -102,7 +102,7 @@ func TestSuppliedAPICertificateIsServed(t *testing.T) {
 	options := newOptions(t, machineList)
 	options.APICertificatePath, options.APIKeyPath = filepath.Join(source, "certificate"), filepath.Join(source, "key")
 	_, process, file := createAndLoad(t, options)
-	require.Equal(t, certificate.Certificate, process.APITLS.Certificates[0].Certificate)
+	require.Equal(t, certificate.Certificate, process.GetCertificates().API.Certificate)
 	requireTrustedAPI(t, process, file)
 	options.IsBehindTLSProxy = true
 	_, err = CreateCluster(filepath.Join(source, "cluster"), options)

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-jose/go-jose/v4"
@@ -58,9 +58,6 @@ type Process struct {
 	Settings
 	// Directory is the configuration directory.
 	Directory string
-	// Certificate and Roots authenticate connections between processes.
-	Certificate tls.Certificate
-	Roots       *x509.CertPool
 	// APITLS is nil on loopback or behind a TLS proxy.
 	APITLS *tls.Config
 	// TokenKeys are the public keys that verify bearer tokens. The witness has no token or seal keys.
@@ -71,6 +68,9 @@ type Process struct {
 	SealKey jose.JSONWebKey
 	// ClusterVersion is nil until OpenClusterVersion.
 	ClusterVersion *versiontracker.Tracker
+
+	// certificates is shared by the copies of a Process.
+	certificates *atomic.Pointer[Certificates]
 }
 
 // LoadProcess reads and validates the configuration directory of one process.
@@ -80,22 +80,13 @@ func LoadProcess(directory string) (*Process, error) {
 		return nil, fmt.Errorf("load configuration: %w", err)
 	}
 	process := &Process{Cluster: *cluster, Directory: directory}
-	loaders := []func(string) error{process.loadSettings, process.loadPeerCertificate, process.loadAPICertificate, process.loadKeys}
+	loaders := []func(string) error{process.loadSettings, process.loadCertificates, process.loadKeys}
 	for _, load := range loaders {
 		if err := load(directory); err != nil {
 			return nil, fmt.Errorf("load configuration from %s: %w", directory, err)
 		}
 	}
 	return process, nil
-}
-
-// GetCertificates returns the certificates that the process presents, by file name.
-func (p *Process) GetCertificates() map[string]*x509.Certificate {
-	certificates := map[string]*x509.Certificate{CertificateFileName: p.Certificate.Leaf}
-	if p.APITLS != nil {
-		certificates[APICertificateFileName] = p.APITLS.Certificates[0].Leaf
-	}
-	return certificates
 }
 
 func (p *Process) loadSettings(directory string) error {
@@ -118,44 +109,6 @@ func (p *Process) loadSettings(directory string) error {
 		}
 	}
 	return nil
-}
-
-func (p *Process) loadPeerCertificate(directory string) error {
-	authorities, err := os.ReadFile(filepath.Join(directory, AuthorityFileName))
-	if err != nil {
-		return err
-	}
-	p.Roots = x509.NewCertPool()
-	if !p.Roots.AppendCertsFromPEM(authorities) {
-		return fmt.Errorf("%s contains no PEM certificate", AuthorityFileName)
-	}
-	if p.Certificate, err = loadKeyPair(directory, CertificateFileName, KeyFileName); err != nil {
-		return err
-	}
-	if _, err := p.Certificate.Leaf.Verify(x509.VerifyOptions{DNSName: p.Self.GetCertificateName(), Roots: p.Roots}); err != nil {
-		return fmt.Errorf("%s is not valid for %s: %w", CertificateFileName, p.Self, err)
-	}
-	return nil
-}
-
-func (p *Process) loadAPICertificate(directory string) error {
-	if !p.NeedsAPITLS() {
-		return nil
-	}
-	certificate, err := loadKeyPair(directory, APICertificateFileName, APIKeyFileName)
-	if err != nil {
-		return fmt.Errorf("api_listen_address %q needs TLS unless behind_tls_proxy is true: %w", p.APIListenAddress, err)
-	}
-	p.APITLS = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
-	return nil
-}
-
-func loadKeyPair(directory, certificateName, keyName string) (tls.Certificate, error) {
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateName), filepath.Join(directory, keyName))
-	if err != nil {
-		return tls.Certificate{}, fmt.Errorf("load %s and %s: %w", certificateName, keyName, err)
-	}
-	return certificate, nil
 }
 
 func (p *Process) loadKeys(directory string) error {
@@ -238,10 +191,12 @@ func (p *Process) StartTransport(network tcpsocket.Network, findNode NodeFinder)
 // NewDialOptions returns the options with which this process connects to the others.
 func (p *Process) NewDialOptions(network tcpsocket.Network, findNode NodeFinder) transport.Options {
 	return transport.Options{
-		Self:        p.Self,
-		Network:     network,
-		Certificate: p.Certificate,
-		Roots:       p.Roots,
-		GetAddress:  func(id ids.NodeID) string { return p.GetDialAddress(id, findNode) },
+		Self:    p.Self,
+		Network: network,
+		GetCredentials: func() (tls.Certificate, *x509.CertPool) {
+			current := p.GetCertificates()
+			return current.Peer, current.Roots
+		},
+		GetAddress: func(id ids.NodeID) string { return p.GetDialAddress(id, findNode) },
 	}
 }

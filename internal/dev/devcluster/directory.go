@@ -26,10 +26,9 @@ const (
 	lockTimeout       = 2 * time.Second
 	lockRetryInterval = 10 * time.Millisecond
 	tokenLifetime     = 10 * 365 * 24 * time.Hour
-	statusTenantName  = "demo"
 )
 
-var tenantNames = []string{statusTenantName, "other"}
+var tenantNames = []string{"demo", "other"}
 
 // lockDirectory creates directory if necessary. The lock is held until all copies of the returned file are closed.
 func lockDirectory(ctx context.Context, directory string) (*os.File, error) {

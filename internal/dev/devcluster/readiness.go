@@ -93,7 +93,7 @@ func (c *Cluster) fetchBody(ctx context.Context, client *http.Client, node *memb
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+c.credentials.Tokens[statusTenantName])
+	request.Header.Set("Authorization", "Bearer "+c.credentials.OperatorToken)
 	response, err := client.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", node.Self, err)

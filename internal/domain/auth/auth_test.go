@@ -94,13 +94,13 @@ func TestPolicyChangeAppliesToCachedTokens(t *testing.T) {
 	_, err = verifier.VerifyToken(revoked)
 	require.NoError(t, err)
 
-	verifier.SetPolicy(jose.JSONWebKeySet{Keys: []jose.JSONWebKey{key.Public()}}, map[string]bool{info.ID: true})
+	verifier.SetPolicy(jose.JSONWebKeySet{Keys: []jose.JSONWebKey{key.Public()}}, Revocations{TokenIDs: map[string]bool{info.ID: true}})
 	_, err = verifier.VerifyToken(revoked)
 	require.ErrorContains(t, err, "revoked")
 	_, err = verifier.VerifyToken(other)
 	require.NoError(t, err)
 
-	verifier.SetPolicy(jose.JSONWebKeySet{}, nil)
+	verifier.SetPolicy(jose.JSONWebKeySet{}, Revocations{})
 	_, err = verifier.VerifyToken(other)
 	require.ErrorContains(t, err, "retired")
 }

@@ -51,6 +51,15 @@ type payload struct {
 	Role string `json:"role"`
 	// Scope has space-separated names, as in RFC 8693.
 	Scope string `json:"scope,omitempty"`
+	// IssuedAtUnixMicro replaces the claim iat, whose whole seconds cannot order a token after a revocation.
+	IssuedAtUnixMicro int64 `json:"iat_us,omitempty"`
+}
+
+func (p payload) getIssueTime() time.Time {
+	if p.IssuedAtUnixMicro == 0 {
+		return time.Time{}
+	}
+	return time.UnixMicro(p.IssuedAtUnixMicro)
 }
 
 func (p payload) getClaims() Claims {
@@ -138,9 +147,10 @@ func signClaims(key jose.SigningKey, claims Claims) (string, error) {
 		return "", fmt.Errorf("create signer for algorithm %s: %w", key.Algorithm, err)
 	}
 	content := payload{
-		Claims: jwt.Claims{ID: rand.Text(), Subject: claims.TenantName, Audience: jwt.Audience{audience}, Expiry: jwt.NewNumericDate(claims.ExpiresAt)},
-		Role:   claims.getRole(),
-		Scope:  strings.Join(claims.Scopes.ListNames(), " "),
+		Claims:            jwt.Claims{ID: rand.Text(), Subject: claims.TenantName, Audience: jwt.Audience{audience}, Expiry: jwt.NewNumericDate(claims.ExpiresAt)},
+		Role:              claims.getRole(),
+		Scope:             strings.Join(claims.Scopes.ListNames(), " "),
+		IssuedAtUnixMicro: time.Now().UnixMicro(),
 	}
 	return jwt.Signed(signer).Claims(content).Serialize()
 }

@@ -35,8 +35,10 @@ type Identity struct {
 }
 
 type verifiedToken struct {
-	identity  Identity
-	expiresAt time.Time
+	identity Identity
+	// issuedAt is zero if the token does not state it.
+	issuedAt, expiresAt time.Time
+	lastUseUnixTime     atomic.Int64
 }
 
 // Verifier checks tokens against public keys and a revocation list. It is safe for concurrent use.
@@ -46,28 +48,41 @@ type Verifier struct {
 	authorityKeys []crypto.PublicKey
 }
 
+// Revocations selects the tokens that are permanently rejected.
+type Revocations struct {
+	TokenIDs map[string]bool
+	// TimesByTenantName has the time up to which all tokens issued for a tenant are revoked.
+	TimesByTenantName map[string]time.Time
+}
+
+// IsRevoked takes a token without a time of issue as older than every revocation.
+func (r Revocations) IsRevoked(token TokenInfo) bool {
+	revocationTime, isTenantListed := r.TimesByTenantName[token.TenantName]
+	return r.TokenIDs[token.ID] || isTenantListed && !token.IssuedAt.After(revocationTime)
+}
+
 // policy is replaced together with its cache, so a cache hit needs no check for revocation.
 type policy struct {
-	keys       jose.JSONWebKeySet
-	revokedIDs map[string]bool
+	keys        jose.JSONWebKeySet
+	revocations Revocations
 	// cache holds only tokens with a valid signature, so invalid tokens evict nothing.
-	cache *lru.Cache[string, verifiedToken]
+	cache *lru.Cache[string, *verifiedToken]
 }
 
 // NewVerifier returns a Verifier that accepts tokens signed by any of keys, and those of IssueAuthorityToken by any of authorityKeys.
 func NewVerifier(keys jose.JSONWebKeySet, authorityKeys ...crypto.PublicKey) *Verifier {
 	v := &Verifier{hasPassed: func(deadline time.Time) bool { return !time.Now().Before(deadline) }, authorityKeys: authorityKeys}
-	v.SetPolicy(keys, nil)
+	v.SetPolicy(keys, Revocations{})
 	return v
 }
 
 // SetClock replaces the clock by which tokens expire. It must precede the first call of VerifyToken.
 func (v *Verifier) SetClock(hasPassed func(deadline time.Time) bool) { v.hasPassed = hasPassed }
 
-// SetPolicy replaces the accepted keys and the ids of revoked tokens. The caller must not modify either afterwards.
-func (v *Verifier) SetPolicy(keys jose.JSONWebKeySet, revokedIDs map[string]bool) {
-	cache, _ := lru.New[string, verifiedToken](cacheCapacity) // Fails only for a capacity below 1.
-	v.policy.Store(&policy{keys: keys, revokedIDs: revokedIDs, cache: cache})
+// SetPolicy replaces the accepted keys and the revocations. The caller must not modify either afterwards.
+func (v *Verifier) SetPolicy(keys jose.JSONWebKeySet, revocations Revocations) {
+	cache, _ := lru.New[string, *verifiedToken](cacheCapacity) // Fails only for a capacity below 1.
+	v.policy.Store(&policy{keys: keys, revocations: revocations, cache: cache})
 }
 
 // VerifyToken returns the identity in token. The error never contains the token.
@@ -82,8 +97,9 @@ func (v *Verifier) VerifyToken(token string) (Identity, error) {
 		}
 		current.cache.Add(strings.Clone(token), verified)
 	}
+	verified.recordUse()
 	if v.hasPassed(verified.expiresAt) {
-		return Identity{}, fmt.Errorf("token expired at %s", verified.expiresAt.UTC().Format(time.RFC3339))
+		return Identity{}, fmt.Errorf("token expired at %s; an operator issues a new one with 'serafin token', or renews those in cluster.json with 'serafin token renew'", verified.expiresAt.UTC().Format(time.RFC3339))
 	}
 	return verified.identity, nil
 }
@@ -100,44 +116,46 @@ func parseToken(token string) (*jwt.JSONWebToken, error) {
 }
 
 // checkToken checks everything except the expiry time.
-func (p *policy) checkToken(token string, authorityKeys []crypto.PublicKey) (verifiedToken, error) {
+func (p *policy) checkToken(token string, authorityKeys []crypto.PublicKey) (*verifiedToken, error) {
 	parsed, err := parseToken(token)
 	if err != nil {
-		return verifiedToken{}, err
+		return nil, err
 	}
 	isAuthority, publicKeys := parsed.Headers[0].Algorithm == string(jose.ES256), authorityKeys
 	if !isAuthority {
 		keys := p.keys.Key(parsed.Headers[0].KeyID)
 		if len(keys) == 0 {
-			return verifiedToken{}, errors.New("token was signed with a key that this cluster does not have, or has retired")
+			return nil, errors.New("token was signed with a key that this cluster does not have, or has retired")
 		}
 		publicKeys = []crypto.PublicKey{keys[0].Public()}
 	}
 	var content payload
 	if !slices.ContainsFunc(publicKeys, func(key crypto.PublicKey) bool { return parsed.Claims(key, &content) == nil }) {
-		return verifiedToken{}, errors.New("token has an invalid signature or claims set")
+		return nil, errors.New("token has an invalid signature or claims set")
 	}
 	claims := content.getClaims()
 	if !content.Audience.Contains(audience) || content.Role != claims.getRole() {
-		return verifiedToken{}, fmt.Errorf("token needs audience %q and role %q, %q, %q or %q", audience, roleTenant, roleScopedTenant, roleOperator, roleReadOnly)
+		return nil, fmt.Errorf("token needs audience %q and role %q, %q, %q or %q", audience, roleTenant, roleScopedTenant, roleOperator, roleReadOnly)
 	}
-	if p.revokedIDs[content.ID] {
-		return verifiedToken{}, fmt.Errorf("token with id %s is revoked", content.ID)
+	if p.revocations.IsRevoked(TokenInfo{Claims: claims, ID: content.ID, IssuedAt: content.getIssueTime()}) {
+		return nil, fmt.Errorf("token with id %s is revoked", content.ID)
 	}
 	if err := claims.validate(); err != nil {
-		return verifiedToken{}, err
+		return nil, err
 	}
 	identity := Identity{TokenID: content.ID, TenantName: claims.TenantName, Scopes: claims.Scopes, IsOperator: claims.IsOperator, IsReadOnly: claims.IsReadOnly, IsAuthority: isAuthority}
 	if !claims.IsOperator {
 		identity.Tenant = ids.NewTenant(claims.TenantName)
 	}
-	return verifiedToken{identity: identity, expiresAt: claims.ExpiresAt}, nil
+	return &verifiedToken{identity: identity, issuedAt: content.getIssueTime(), expiresAt: claims.ExpiresAt}, nil
 }
 
 // TokenInfo is what a token states about itself.
 type TokenInfo struct {
 	Claims
 	ID, KeyID string
+	// IssuedAt is zero if the token does not state it.
+	IssuedAt time.Time
 }
 
 // InspectToken decodes token without verifying it.
@@ -150,5 +168,5 @@ func InspectToken(token string) (TokenInfo, error) {
 	if err := parsed.UnsafeClaimsWithoutVerification(&content); err != nil {
 		return TokenInfo{}, errors.New("token has an invalid claims set")
 	}
-	return TokenInfo{Claims: content.getClaims(), ID: content.ID, KeyID: parsed.Headers[0].KeyID}, nil
+	return TokenInfo{Claims: content.getClaims(), ID: content.ID, IssuedAt: content.getIssueTime(), KeyID: parsed.Headers[0].KeyID}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/go-jose/go-jose/v4"
 
@@ -32,6 +33,8 @@ const (
 	RetireTokenKey Kind = "retire_token_key"
 	// RevokeToken permanently rejects the token whose id is ID.
 	RevokeToken Kind = "revoke_token"
+	// RevokeTenantTokens permanently rejects the tokens that were issued up to Time for the tenant whose name is ID.
+	RevokeTenantTokens Kind = "revoke_tenant_tokens"
 	// AddSealKey distributes the private key Key and publishes its public part.
 	AddSealKey Kind = "add_seal_key"
 	// ActivateSealKey selects the key whose kid is ID for new seals. The highest Sequence wins.
@@ -48,6 +51,7 @@ type Change struct {
 	Key      *jose.JSONWebKey `json:"key,omitempty"`
 	ID       string           `json:"id,omitempty"`
 	Sequence int              `json:"sequence,omitempty"`
+	Time     time.Time        `json:"time,omitzero"`
 	// RetiresEarlierKeys makes an AddTokenKey also retire every key whose highest Sequence is lower, including keys that
 	// arrive later. It is not a Kind, because a program of cluster version 4 would not store and pass on an unknown one.
 	RetiresEarlierKeys bool `json:"retires_earlier_keys,omitempty"`
@@ -68,6 +72,8 @@ func (c Change) validate() error {
 		isValid = c.ID != ""
 	case RevokeToken:
 		isValid = auth.IsTokenID(c.ID)
+	case RevokeTenantTokens:
+		isValid = auth.CheckTenantName(c.ID) == nil && !c.Time.IsZero()
 	case ActivateSealKey:
 		isValid = c.ID != "" && c.Sequence > 0
 	case SetRestore:

@@ -2,6 +2,7 @@ package keychange
 
 import (
 	"slices"
+	"time"
 
 	"serafin.example/store/internal/base/ids"
 )
@@ -28,6 +29,8 @@ type Summary struct {
 	RevokedTokenIDs    []string `json:"revoked_token_ids"`
 	SealKeyIDs         []string `json:"seal_key_ids"`
 	CurrentSealKeyID   string   `json:"current_seal_key_id"`
+	// RevokedTenants has the time up to which the tokens of each named tenant are revoked.
+	RevokedTenants map[string]time.Time `json:"revoked_tenants,omitempty"`
 	// TokenKeySequence is the Change.Sequence of NewestTokenKeyID.
 	TokenKeySequence int `json:"token_key_sequence,omitempty"`
 	// RestoringRepositoryID is empty unless a full restore is unfinished.
@@ -45,6 +48,8 @@ func (s *Summary) ShowsChange(change Change) bool {
 		return slices.Contains(s.RetiredTokenKeyIDs, change.ID)
 	case RevokeToken:
 		return slices.Contains(s.RevokedTokenIDs, change.ID)
+	case RevokeTenantTokens:
+		return !s.RevokedTenants[change.ID].Before(change.Time)
 	case SetRestore:
 		return s.RestoringRepositoryID == change.ID
 	case AddSealKey, ImportSealKey:

@@ -2,6 +2,7 @@
 package pki
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -20,14 +21,23 @@ const (
 )
 
 // NewAuthority returns a self-signed certificate authority.
-func NewAuthority() (tls.Certificate, error) {
-	return createCertificate(&x509.Certificate{
+func NewAuthority() (tls.Certificate, error) { return createCertificate(newAuthorityTemplate(), nil) }
+
+// RenewAuthority returns a new certificate for the key of authority. Each of the two verifies what the other has issued.
+func RenewAuthority(authority tls.Certificate) (tls.Certificate, error) {
+	template := newAuthorityTemplate()
+	template.RawSubject, template.SubjectKeyId = authority.Leaf.RawSubject, authority.Leaf.SubjectKeyId
+	return signCertificate(template, authority.PrivateKey.(crypto.Signer), nil)
+}
+
+func newAuthorityTemplate() *x509.Certificate {
+	return &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Serafin cluster CA"},
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
 		KeyUsage:              x509.KeyUsageCertSign,
-	}, nil)
+	}
 }
 
 // IssueCertificate returns a client and server certificate for one or more DNS names or IP addresses.
@@ -53,6 +63,10 @@ func createCertificate(template *x509.Certificate, issuer *tls.Certificate) (tls
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("generate key: %w", err)
 	}
+	return signCertificate(template, key, issuer)
+}
+
+func signCertificate(template *x509.Certificate, key crypto.Signer, issuer *tls.Certificate) (tls.Certificate, error) {
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}

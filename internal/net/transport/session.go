@@ -24,11 +24,12 @@ const (
 )
 
 func (o *Options) newTLSConfig() *tls.Config {
+	certificate, roots := o.GetCredentials()
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{o.Certificate},
-		RootCAs:                     o.Roots,
-		ClientCAs:                   o.Roots,
+		Certificates:                []tls.Certificate{certificate},
+		RootCAs:                     roots,
+		ClientCAs:                   roots,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
@@ -108,8 +109,6 @@ func (t *Transport) deliverReply(outbound *connection, received frame) {
 }
 
 func (t *Transport) acceptConnections() {
-	config := t.options.newTLSConfig()
-	config.NextProtos = protocolNames
 	// Only members complete the handshake, so established connections need no limit.
 	handshakes := tcpsocket.NewConnectionLimiter("peer", func() int { return min(tcpsocket.ReadDescriptorLimit()/8, maxHandshakeCount) })
 	warnings := rate.Sometimes{Interval: tcpsocket.LogInterval}
@@ -125,14 +124,16 @@ func (t *Transport) acceptConnections() {
 		}
 		handshake := handshakes.AddConnection(tcp)
 		go func() {
-			err := t.serveInbound(tcp, config, handshake)
+			err := t.serveInbound(tcp, handshake)
 			_ = tcp.Close()
 			slog.Debug("inbound connection ended", "address", tcp.RemoteAddr(), "error", err)
 		}()
 	}
 }
 
-func (t *Transport) serveInbound(tcp net.Conn, config *tls.Config, handshake *tcpsocket.TrackedConnection) error {
+func (t *Transport) serveInbound(tcp net.Conn, handshake *tcpsocket.TrackedConnection) error {
+	config := t.options.newTLSConfig()
+	config.NextProtos = protocolNames
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	raw := &socket{Conn: tcpsocket.Wrap(tcp)}

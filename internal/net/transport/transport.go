@@ -26,9 +26,8 @@ type Options struct {
 	Listener net.Listener
 	// Network dials the other processes. The default is tcpsocket.System.
 	Network tcpsocket.Network
-	// Certificate must carry Self.GetCertificateName() and allow client and server authentication.
-	Certificate tls.Certificate
-	Roots       *x509.CertPool
+	// GetCredentials is called for each connection. certificate must carry Self.GetCertificateName() and allow client and server authentication.
+	GetCredentials func() (certificate tls.Certificate, roots *x509.CertPool)
 	// GetAddress returns the address at which Self dials a node.
 	GetAddress func(ids.NodeID) string
 	// ClusterVersion follows the other processes. The default starts at clusterversion.Minimum and stores nothing.

@@ -7,6 +7,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/store/coordinator"
@@ -55,6 +56,8 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 			if sample := own.findNode(member.ID); sample != nil {
 				node, conditions = sample.NodeReport, append(conditions, sample.Conditions...)
 				report.Audit = cmp.Or(report.Audit, sample.Audit)
+				report.WitnessCertificates = cmp.Or(report.WitnessCertificates, sample.WitnessCertificates)
+				report.ExpiringTokens = auth.SelectEarliestTokens(append(report.ExpiringTokens, sample.ExpiringTokens...))
 				isWitnessRecovering = isWitnessRecovering || sample.Witness == WitnessRecovering
 			}
 		}

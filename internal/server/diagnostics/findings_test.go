@@ -25,11 +25,20 @@ func listFindingsOfSite(site SiteReport, shardCount int) []Finding {
 func TestExpiredCertificateIsCritical(t *testing.T) {
 	now := time.Now()
 	certificates := map[string]*x509.Certificate{"api.pem": {NotAfter: now.Add(-time.Second)}, "peer.pem": {NotAfter: now.Add(time.Second)}}
-	node := NodeReport{Name: nodeA1, State: NodeReady, ExpiredCertificates: listExpiredCertificates(certificates, now)}
+	node := NodeReport{Name: nodeA1, State: NodeReady, CertificateReport: newCertificateReport(&config.Certificates{ByFileName: certificates}, now)}
 	findings := listFindingsOfSite(SiteReport{Nodes: []NodeReport{node}}, 0)
 	require.Equal(t, []string{"certificate_expired", "site_unreachable"}, listCodes(findings))
 	require.Equal(t, SeverityCritical, findings[0].Severity)
 	require.Contains(t, findings[0].Summary, "api.pem of a1")
+}
+
+func TestMixedAPIIssuersAndFailedReloadAreReported(t *testing.T) {
+	expiryTimes := map[string]time.Time{"api.pem": time.Now().Add(2 * certificateWarningPeriod)}
+	var findings findingList
+	findings.addCertificateFindings(map[ids.NodeID]CertificateReport{
+		nodeA1: {ExpiryTimes: expiryTimes, HasExternalAPIIssuer: true}, nodeA2: {ExpiryTimes: expiryTimes, ReloadError: "no key"},
+	}, time.Now())
+	require.Equal(t, []string{"certificate_reload_failed", "certificate_issuers_differ"}, listCodes(findings))
 }
 
 func TestMissingFilesAreCriticalAtSiteThatIsAlone(t *testing.T) {

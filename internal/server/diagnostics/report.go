@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/store/audit"
@@ -40,6 +41,9 @@ type SiteReport struct {
 	NodesUp int                `json:"nodes_up"`
 	Witness WitnessState       `json:"witness,omitempty"`
 	Shards  ShardCounts        `json:"shards"`
+	// WitnessCertificates is nil unless the witness has answered a node of this site.
+	WitnessCertificates *CertificateReport   `json:"witness_certificates,omitempty"`
+	ExpiringTokens      []auth.ExpiringToken `json:"expiring_tokens,omitempty"`
 	// HaltedShards lists the shards that Shards.Halted counts.
 	HaltedShards []HaltedShard `json:"halted_shards,omitempty"`
 	// ShardDoubt is a sentence on the first shard that Shards.InDoubt counts.
@@ -157,8 +161,7 @@ type NodeReport struct {
 	KeyChangeCount int          `json:"key_change_count"`
 	// AwaitedDisks lists the nodes for whose disks this node's restarted replicas wait.
 	AwaitedDisks []ids.NodeID `json:"awaited_disks,omitempty"`
-	// ExpiredCertificates holds the file names of the expired certificates that the node uses.
-	ExpiredCertificates []string `json:"expired_certificates,omitempty"`
+	CertificateReport
 	ProgramReport
 }
 

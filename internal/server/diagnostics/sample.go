@@ -11,6 +11,7 @@ import (
 	"serafin.example/store/internal/base/buildinfo"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/recovery/merge"
@@ -32,6 +33,9 @@ type NodeSample struct {
 	KeyChangeDigest      uint64
 	// Audit is nil unless the node leads the site map.
 	Audit *audit.Status
+	// WitnessCertificates is nil unless the witness has answered.
+	WitnessCertificates *CertificateReport
+	ExpiringTokens      []auth.ExpiringToken
 
 	// The remaining fields are this node's view of its site.
 	Mode                           storeapi.SiteMode
@@ -64,6 +68,8 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), nodeCallTimeout)
 	defer cancel()
 	options, siteMap := &s.options, s.options.SiteMap.GetMap()
+	witnessCertificates := make(chan *CertificateReport, 1)
+	go func() { witnessCertificates <- s.fetchWitnessCertificates(ctx) }()
 	conditions, err := options.Shards.GetConditions(ctx)
 	if err != nil {
 		return nil, err
@@ -88,7 +94,8 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 		GCRoundsCompleted: siteMap.GetCleanupRoundCount(), Quarantine: options.Merge.GetInventory(), KeyChangeDigest: options.GetKeyChangeDigest(),
 	}
 	sample.ProgramReport, sample.AwaitedDisks = s.sampleProgram(), options.SiteMap.ListAwaitedDisks()
-	sample.ExpiredCertificates = listExpiredCertificates(options.Certificates, options.GetAgreedTime())
+	sample.CertificateReport = newCertificateReport(options.GetCertificates(), options.GetAgreedTime())
+	sample.WitnessCertificates, sample.ExpiringTokens = <-witnessCertificates, options.ListExpiringTokens()
 	s.sampleHealth(sample)
 	sample.Audit = options.GetAuditStatus()
 	sample.LostFiles, sample.IsLostFileReferenced = options.Files.Losses.ListLostFiles()

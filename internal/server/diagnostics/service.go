@@ -2,7 +2,6 @@ package diagnostics
 
 import (
 	"context"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -18,10 +17,12 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/membership"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
@@ -69,9 +70,9 @@ type Options struct {
 	Witness       *witness.Client
 	Merge         *merge.Service
 	Store         storeapi.Store
-	// Certificates holds the certificates in use, by file name.
-	Certificates map[string]*x509.Certificate
 
+	GetCertificates       func() *config.Certificates
+	ListExpiringTokens    func() []auth.ExpiringToken
 	GetKeyChangeCount     func() int
 	GetKeyChangeDigest    func() uint64
 	CountDivergedReplicas func() int64

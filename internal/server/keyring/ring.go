@@ -40,8 +40,8 @@ type Options struct {
 	InitialKeys
 	// AuthorityPEM holds the certificates whose keys may sign changes.
 	AuthorityPEM []byte
-	// Certificate is the node's. An operator encrypts private seal keys for its key.
-	Certificate tls.Certificate
+	// GetCertificate returns the node's. An operator encrypts private seal keys for its key.
+	GetCertificate func() tls.Certificate
 	// The changes are stored in both directories. The copy in ConfigDirectory outlives the loss of the
 	// data disk, and is omitted if that directory is read-only.
 	DataDirectory, ConfigDirectory string
@@ -139,10 +139,10 @@ func (r *Ring) applyChanges(encoded []byte) (invalidErr error) {
 	if err != nil {
 		return err
 	}
-	r.verifier.SetPolicy(next.tokenKeys, next.revokedIDs)
+	r.verifier.SetPolicy(next.tokenKeys, next.revocations)
 	r.current.Store(next)
 	slog.Info("keys changed", "change_count", len(changes), "seal_key_id", next.sealer.GetKeyID(),
-		"token_key_count", len(next.tokenKeys.Keys), "revoked_token_count", len(next.revokedIDs))
+		"token_key_count", len(next.tokenKeys.Keys), "revoked_token_count", len(next.revocations.TokenIDs))
 	r.wakeExchanger()
 	syncutil.Notify(r.storeSignal)
 	return invalidErr

@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/keychange"
@@ -28,16 +29,16 @@ func (e *Exchanger) postChange(writer http.ResponseWriter, request *http.Request
 	if err := json.NewDecoder(io.LimitReader(request.Body, 2*keychange.MaxLength)).Decode(&body); err != nil {
 		return problem.Errorf(problem.InvalidRequest, `the body is not {"change": JWS} of at most %d bytes`, 2*keychange.MaxLength)
 	}
-	signed, err := keychange.DecryptChange(e.Ring.options.Certificate.PrivateKey, body.Change)
+	signed, err := keychange.DecryptChange(e.Ring.options.GetCertificate().PrivateKey, body.Change)
 	if err != nil {
 		return problem.Errorf(problem.InvalidRequest, "%v", err)
 	}
-	_, change, err := keychange.VerifyChange(e.authorityKeys, signed)
+	digest, change, err := keychange.VerifyChange(e.authorityKeys, signed)
 	if err != nil {
 		return problem.Errorf(problem.InvalidRequest, "%v", err)
 	}
-	if revokedIDs := e.current.Load().revokedIDs; change.Kind == keychange.RevokeToken && !revokedIDs[change.ID] && len(revokedIDs) >= maxRevokedTokenCount {
-		return problem.Errorf(problem.InvalidRequest, "the limit of %d revoked tokens is reached; retire the token's key instead", maxRevokedTokenCount)
+	if err := e.checkRevocation(digest, change.Kind); err != nil {
+		return err
 	}
 	if err := e.applyChanges([]byte(change.Encoded)); err != nil {
 		return problem.Errorf(problem.InvalidRequest, "%v", err)
@@ -48,14 +49,28 @@ func (e *Exchanger) postChange(writer http.ResponseWriter, request *http.Request
 	return e.getSummary(writer, request)
 }
 
+// checkRevocation accepts every change of another kind.
+func (e *Exchanger) checkRevocation(digest keychange.Digest, kind keychange.Kind) error {
+	current := e.current.Load()
+	switch _, isKnown := current.changes[digest]; {
+	case isKnown || kind != keychange.RevokeToken && kind != keychange.RevokeTenantTokens:
+	case current.revocationCount >= maxRevokedTokenCount:
+		return problem.Errorf(problem.InvalidRequest, "the limit of %d revoked tokens is reached; retire the token's key instead", maxRevokedTokenCount)
+	case kind == keychange.RevokeTenantTokens && !e.options.Transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules):
+		return problem.Errorf(problem.InvalidRequest, "revoking a tenant's tokens needs cluster version %d; finish the upgrade, or revoke each token", clusterversion.ExtendedRules)
+	}
+	return nil
+}
+
 func (e *Exchanger) getSummary(writer http.ResponseWriter, _ *http.Request) error {
 	current := e.current.Load()
 	return api.WriteJSON(writer, keychange.Summary{
 		Node: e.options.Transport.GetSelf(), Members: slices.Concat(e.options.GetNodes(ids.SiteA), e.options.GetNodes(ids.SiteB)),
 		ChangeCount: len(current.changes), TokenKeyIDs: listKeyIDs(current.tokenKeys), NewestTokenKeyID: current.newestTokenKeyID,
 		RetiredTokenKeyIDs: listMembers(current.retiredTokenKeyIDs), TokenKeySequence: current.newestTokenKeySequence,
-		RevokedTokenIDs: listMembers(current.revokedIDs), SealKeyIDs: listKeyIDs(current.sealKeys), CurrentSealKeyID: e.GetKeyID(),
-		Certificate: e.Ring.options.Certificate.Certificate[0], RestoringRepositoryID: current.restore.ID,
+		RevokedTokenIDs: listMembers(current.revocations.TokenIDs), RevokedTenants: current.revocations.TimesByTenantName,
+		SealKeyIDs: listKeyIDs(current.sealKeys), CurrentSealKeyID: e.GetKeyID(),
+		Certificate: e.Ring.options.GetCertificate().Certificate[0], RestoringRepositoryID: current.restore.ID,
 	})
 }
 

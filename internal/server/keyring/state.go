@@ -7,9 +7,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-jose/go-jose/v4"
 
+	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/domain/keychange"
 )
@@ -28,8 +30,10 @@ type state struct {
 	// encoded holds the changes, one per line. It is the format of the file and of the messages.
 	encoded []byte
 
-	tokenKeys, sealKeys            jose.JSONWebKeySet
-	retiredTokenKeyIDs, revokedIDs map[string]bool
+	tokenKeys, sealKeys jose.JSONWebKeySet
+	retiredTokenKeyIDs  map[string]bool
+	revocations         auth.Revocations
+	revocationCount     int
 	// newestTokenKeyID is empty until the first rotation.
 	newestTokenKeyID       string
 	newestTokenKeySequence int
@@ -39,7 +43,8 @@ type state struct {
 }
 
 func computeState(initial InitialKeys, changes map[keychange.Digest]keychange.SignedChange) (_ *state, err error) {
-	s := &state{changes: changes, retiredTokenKeyIDs: map[string]bool{}, revokedIDs: map[string]bool{}}
+	s := &state{changes: changes, retiredTokenKeyIDs: map[string]bool{}}
+	s.revocations = auth.Revocations{TokenIDs: map[string]bool{}, TimesByTenantName: map[string]time.Time{}}
 	tokenKeys, sealKeys := slices.Clone(initial.TokenKeys.Keys), slices.Clone(initial.SealKeys.Keys)
 	privateSealKeys := map[string]jose.JSONWebKey{initial.SealKey.KeyID: initial.SealKey}
 	var importedSealKeys []jose.JSONWebKey
@@ -62,7 +67,12 @@ func computeState(initial InitialKeys, changes map[keychange.Digest]keychange.Si
 		case keychange.RetireTokenKey:
 			s.retiredTokenKeyIDs[change.ID] = true
 		case keychange.RevokeToken:
-			s.revokedIDs[change.ID] = true
+			s.revocations.TokenIDs[change.ID] = true
+			s.revocationCount++
+		case keychange.RevokeTenantTokens:
+			if s.revocationCount++; change.Time.After(s.revocations.TimesByTenantName[change.ID]) {
+				s.revocations.TimesByTenantName[change.ID] = change.Time
+			}
 		case keychange.AddSealKey:
 			sealKeys, privateSealKeys[change.Key.KeyID] = append(sealKeys, change.Key.Public()), *change.Key
 		case keychange.ImportSealKey:

@@ -35,6 +35,13 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("disk_size_bytes", "Size of the data directory's file system, without its reserved blocks.", float64(sample.DiskTotalBytes))
 	emitGauge("key_changes", "Key changes and revocations that this node has applied.", float64(sample.KeyChangeCount))
 	emitGauge("key_changes_digest", "Equal on nodes that have applied the same key changes and revocations.", float64(sample.KeyChangeDigest))
+	emitGauge("expiring_tokens", "Tokens that this node has seen within an hour and that expire soon, up to 10.", float64(len(sample.ExpiringTokens)))
+	for process, report := range map[string]*diagnostics.CertificateReport{sample.Name.String(): &sample.CertificateReport, "witness": sample.WitnessCertificates} {
+		for fileName, expiryTime := range cmp.Or(report, &diagnostics.CertificateReport{}).ExpiryTimes {
+			emitMetric(prometheus.GaugeValue, "certificate_expiry_timestamp_seconds", "End of the validity of a certificate that this node or the witness uses.",
+				float64(expiryTime.Unix()), prometheus.Labels{"process": process, "file": fileName})
+		}
+	}
 
 	for _, mode := range []storeapi.SiteMode{storeapi.ModeActive, storeapi.ModeDraining, storeapi.ModeFenced} {
 		emitMetric(prometheus.GaugeValue, "site_mode", "1 for the site's current mode.", toFloat(sample.Mode == mode), prometheus.Labels{"mode": string(mode)})

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/tls"
 	"path/filepath"
 	"slices"
 
@@ -22,7 +23,8 @@ func (n *node) openKeys(stopping <-chan struct{}) error {
 	}
 	ring, err := keyring.Open(keyring.Options{
 		InitialKeys:  keyring.InitialKeys{TokenKeys: process.TokenKeys, SealKeys: process.SealKeys, SealKey: process.SealKey},
-		AuthorityPEM: authorityPEM, Certificate: process.Certificate, FS: n.environment.FS, DataDirectory: n.dataDirectory, ConfigDirectory: process.Directory,
+		AuthorityPEM: authorityPEM, GetCertificate: func() tls.Certificate { return process.GetCertificates().Peer },
+		FS: n.environment.FS, DataDirectory: n.dataDirectory, ConfigDirectory: process.Directory,
 	})
 	if err != nil {
 		return err
@@ -46,7 +48,8 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 		CountDivergedReplicas: n.raft.CountDivergedReplicas,
 		GetAuditStatus:        n.auditor.Load().GetStatus,
 		GetAgreedTime:         n.clock.GuessTime,
-		Certificates:          n.process.GetCertificates(),
+		GetCertificates:       n.process.GetCertificates,
+		ListExpiringTokens:    n.keys.GetVerifier().ListExpiringTokens,
 	})
 	registry := metrics.New(metrics.Options{
 		Node: n.process.Self, ShardCount: n.process.ShardCount, Admission: n.admission, SampleNode: diagnosis.SampleNode,

@@ -52,7 +52,8 @@ func (n *Network) StartTransport(node ids.NodeID) *transport.Transport {
 	n.addresses[node] = listener.Addr().String()
 	n.mutex.Unlock()
 	started := transport.New(transport.Options{
-		Self: node, Listener: &gatedListener{listener, n, node}, Certificate: certificate, Roots: roots, GetAddress: n.GetAddress,
+		Self: node, Listener: &gatedListener{listener, n, node}, GetAddress: n.GetAddress,
+		GetCredentials: func() (tls.Certificate, *x509.CertPool) { return certificate, roots },
 	})
 	n.tb.Cleanup(func() { _ = started.Close() })
 	return started
