@@ -61,6 +61,13 @@ linters:
           allow:
             - serafin.example/store/internal/base
             - serafin.example/store/internal/disk
+        archive:
+          list-mode: lax
+          files: ["**/internal/archive/**", "!**/objectstoretest/**", "!$test"]
+          deny: *otherLayers
+          allow:
+            - serafin.example/store/internal/base
+            - serafin.example/store/internal/archive
         multiraft:
           list-mode: lax
           files: ["**/internal/multiraft/**", "!$test"]
@@ -108,6 +115,7 @@ linters:
           deny: *otherLayers
           allow:
             - serafin.example/store/internal/base
+            - serafin.example/store/internal/archive
             - serafin.example/store/internal/domain
             - serafin.example/store/internal/flow
             - serafin.example/store/internal/net
@@ -134,6 +142,7 @@ linters:
           deny: *otherLayers
           allow:
             - serafin.example/store/internal/base
+            - serafin.example/store/internal/archive
             - serafin.example/store/internal/domain
             - serafin.example/store/internal/flow
             - serafin.example/store/internal/net
@@ -151,6 +160,7 @@ linters:
           deny: *otherLayers
           allow:
             - serafin.example/store/internal/base
+            - serafin.example/store/internal/archive
             - serafin.example/store/internal/domain
             - serafin.example/store/internal/net
             - serafin.example/store/internal/cluster
@@ -162,6 +172,7 @@ linters:
           deny: *otherLayers
           allow:
             - serafin.example/store/internal/base
+            - serafin.example/store/internal/archive
             - serafin.example/store/internal/domain
             - serafin.example/store/internal/net
             - serafin.example/store/internal/cluster
