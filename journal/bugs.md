@@ -22,7 +22,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
 | K36b | open | | The rest of K36: a step in flight while another program fills two disks. [full-site](full-site.md#a-full-site-that-cannot-fence-itself) |
 | SR1 | open | | [version-5-on-separate-machines](version-5-on-separate-machines.md) |
-| CK3 | open | | [independent-check-of-the-speed-work](independent-check-of-the-speed-work.md) |
 | SX1 | open | `TestFewBytesToASlowNodeAreNoCongestion`, `TestSeedingResumesAfterTheSendingLeaderFails` | [slow-site-looks-like-a-full-link](bugs/slow-site-looks-like-a-full-link.md) |
 | K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bugs/late-verdict.md) |
 | K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites`, `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` | [stop-leaves-writes-ambiguous](bugs/stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bugs/snapshots-block-writes.md) |
@@ -275,6 +274,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | RO1 | fixed | `TestLoneSiteRestoredWithTruncatedAnchorsSealsNothingTwice`, `TestStampDetectsARestore` | [damaged-anchor-stamp](bugs/damaged-anchor-stamp.md) |
 | FS1 | fixed | `TestFenceNamesTheNodesThatMayStillAcknowledge`, `TestFenceWhoseProposalEndsAfterAnAttemptHasUnknownOutcome` | [fence-applies-after-no-quorum](bugs/fence-applies-after-no-quorum.md) |
 | CK1 | fixed | `TestRepeatedUploadIsNotTwoSiteAfterTheOtherSiteIsWiped` | [independent-check-of-the-speed-work](independent-check-of-the-speed-work.md) |
+| CK3 | fixed | `TestLateVoterAndEmptyWitnessCauseNoLossReport`, `TestEmptyWitnessCausesLossReportOnlyWithoutProofOfTheLastWrites` | [false-loss-report-with-a-late-voter](bugs/false-loss-report-with-a-late-voter.md) |
 | CK2 | fixed | `TestDrainStoresTheRightBytesWhateverTheBase` | [independent-check-of-the-speed-work](independent-check-of-the-speed-work.md) |
 | FR1 | fixed | `TestNoShardWaitsForAFileOfTwoDeadMachines` | [third-holder](third-holder.md) |
 | FS2 | fixed | `TestPeerTakesOverFromSiteWithSlowDiskAndDeadNode`, `TestSiteIsStalledOnlyAfterMostOfItHasBeenDownForTheDelay` | [slow-disk-and-dead-node](bugs/slow-disk-and-dead-node.md) |

@@ -71,4 +71,4 @@ After the unfinished rebuild the script wiped the other site too, which is outsi
 ## CK3: no recovery on starved cores
 
 Before the fix of CK2, eight copies of seed 4 of `TestCheckCommandRepeatsSeeds` shared eight cores, at `--rate 150`, and the test suite then started beside them. None recovered in its 200 s, and two reached
-the checker's limit of two minutes. One of these still owed a file. The other was `in_sync`, but reported `steps_lost` at both sites and missing copies. Neither had another violation. The cause is open.
+the checker's limit of two minutes. One of these still owed a file. The other was `in_sync`, but reported `steps_lost` at both sites and missing copies. Neither had another violation. The report was [false](bugs/false-loss-report-with-a-late-voter.md).

@@ -39,6 +39,7 @@ func TestRandomFaultSchedules(t *testing.T) {
 					RecoveryTimeout: recoveryTimeout,
 				}))
 				s.CheckHistory()
+				requireNoLossReport(t, s)
 			}, func(options *testcluster.Options) {
 				options.NodesPerSite, options.ShardCount = []int{3, 3, 3, 4, 3, 5}[seed%6], 4
 				if os.Getenv(largeSitesVariable) != "" {

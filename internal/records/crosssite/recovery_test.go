@@ -58,6 +58,22 @@ func TestDecideTrust(t *testing.T) {
 	}
 }
 
+func TestEmptyWitnessCausesLossReportOnlyWithoutProofOfTheLastWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		voters   VoterCounts
+		expected Decision
+	}{
+		"late voter":            {VoterCounts{Total: 3, Compared: 2, HasLastWrites: 2, Missing: 1}, Decision{}},
+		"silent voter":          {VoterCounts{Total: 3, Compared: 2, HasLastWrites: 2, Missing: 1, Down: 1}, Decision{Trust: Trust_TRUST_PARTIAL}},
+		"late majority":         {VoterCounts{Total: 3, Compared: 1, HasLastWrites: 1, Missing: 2}, Decision{Trust: Trust_TRUST_UNCONFIRMED}},
+		"possibly restored":     {VoterCounts{Total: 3, Compared: 2, HasLastWrites: 2, MayBeRestored: 1, Missing: 1}, Decision{IsLossPossible: true}},
+		"voter without verdict": {VoterCounts{Total: 3, Compared: 1, HasLastWrites: 1, Missing: 1}, Decision{IsLossPossible: true}},
+	} {
+		findings := Findings{Peer: PeerConfirmed, Grant: GrantNotRecorded, Voters: test.voters}
+		require.Equal(t, test.expected, newRestartedState(ids.SiteA, false).DecideTrust(findings), name)
+	}
+}
+
 func TestStoredGrantNeedsProofOfTheLastWrites(t *testing.T) {
 	state := newRestartedState(ids.SiteA, true)
 	state.CommitGrant(state.DetachNumber, true)
