@@ -50,7 +50,7 @@ and a second start on DIR resumes with the same data.`,
 	flags.DurationVar(&options.RTT, "rtt", 30*time.Millisecond, "round-trip time between sites and to the witness")
 	flags.IntVar(&options.WANBandwidthMbit, "wan-bandwidth-mbit", 0, "bandwidth cap of each direction in Mbit/s; 0 is no cap")
 	flags.IntVar(&options.BasePort, "base-port", provision.DefaultAPIPort, "API ports start at this port plus 1; 0 picks free ports")
-	addGCFlags(command, &options.FileGracePeriod, &options.GCInterval, &options.AuditInterval)
+	addGCFlags(command, &options.FileGracePeriod, &options.GCInterval, &options.AuditInterval, &options.EraseWithin)
 	addReplaceAfterFlag(command, &options.ReplaceAfter)
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command

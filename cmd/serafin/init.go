@@ -57,7 +57,7 @@ FILE has one line per machine: at least three for site a, three for site b, and 
 	flags.BoolVar(&options.IsBehindTLSProxy, "behind-tls-proxy", false, "serve plain HTTP, because a reverse proxy terminates TLS")
 	flags.StringVar(&options.APICertificatePath, "api-certificate", "", "PEM certificate chain for the API ports (default: issued by the cluster's CA)")
 	flags.StringVar(&options.APIKeyPath, "api-key", "", "PEM private key of --api-certificate")
-	addGCFlags(command, &options.FileGracePeriod, &options.GCInterval, &options.AuditInterval)
+	addGCFlags(command, &options.FileGracePeriod, &options.GCInterval, &options.AuditInterval, &options.EraseWithin)
 	flags.BoolVar(&options.TrustsAnchorAfterReboot, "trust-anchor-after-reboot", false, "state that no machine is ever restored from a snapshot, so that a power loss needs no operator")
 	addReplaceAfterFlag(command, &options.ReplaceAfter)
 	command.MarkFlagsRequiredTogether("api-certificate", "api-key")
@@ -70,7 +70,9 @@ func addReplaceAfterFlag(command *cobra.Command, replaceAfter *time.Duration) {
 	command.Flags().DurationVar(replaceAfter, "replace-after", config.DefaultReplaceAfter, "time for which a node is down before its replicas are re-created on others")
 }
 
-func addGCFlags(command *cobra.Command, gracePeriod, interval, auditInterval *time.Duration) {
+func addGCFlags(command *cobra.Command, gracePeriod, interval, auditInterval, eraseWithin *time.Duration) {
+	command.Flags().DurationVar(eraseWithin, "erase-within", 0,
+		"deadline for erasing a purged envelope's bytes, after the grace period of its files (default "+config.DefaultEraseWithin.String()+")")
 	command.Flags().DurationVar(gracePeriod, "file-grace-period", config.DefaultFileGracePeriod, "time for which an unreferenced file is kept")
 	command.Flags().DurationVar(interval, "gc-interval", config.DefaultGCInterval, "time between rounds of file garbage collection")
 	command.Flags().DurationVar(auditInterval, "audit-interval", 0, "time between routine audits of file references (default "+config.DefaultAuditInterval.String()+")")

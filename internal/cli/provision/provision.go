@@ -38,7 +38,7 @@ type Options struct {
 	Machines                    []Machine
 	ShardCount                  int
 	FileGracePeriod, GCInterval time.Duration
-	AuditInterval               time.Duration
+	AuditInterval, EraseWithin  time.Duration
 	ReplaceAfter                time.Duration
 	TrustsAnchorAfterReboot     bool
 	// TenantNames lists the tenants that get a token.
@@ -61,6 +61,7 @@ func CreateCluster(outputDirectory string, options Options) (*Layout, error) {
 	}
 	layout, err := NewLayout(config.Cluster{
 		ID: rand.Text(), ShardCount: options.ShardCount, FileGracePeriod: options.FileGracePeriod, GCInterval: options.GCInterval, AuditInterval: options.AuditInterval,
+		EraseWithin:             options.EraseWithin,
 		ReplaceAfter:            cmp.Or(options.ReplaceAfter, config.DefaultReplaceAfter),
 		TrustsAnchorAfterReboot: options.TrustsAnchorAfterReboot,
 	}, options.Machines)

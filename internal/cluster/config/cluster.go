@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 	DefaultGCInterval = time.Hour
 	// DefaultAuditInterval is the default of Cluster.AuditInterval.
 	DefaultAuditInterval = 24 * time.Hour
+	// DefaultEraseWithin is the default of Cluster.EraseWithin.
+	DefaultEraseWithin = 30 * 24 * time.Hour
 	// DefaultReplaceAfter is the default of Cluster.ReplaceAfter. It is long enough for a machine to reboot.
 	DefaultReplaceAfter = 5 * time.Minute
 )
@@ -62,6 +65,8 @@ type Cluster struct {
 	GCInterval time.Duration `json:"-"`
 	// AuditInterval is the pause between two routine audits of references. 0 selects the default.
 	AuditInterval time.Duration `json:"-"`
+	// EraseWithin is the deadline for the bytes of a purged envelope, after the grace period of its files. See GetEraseWithin.
+	EraseWithin time.Duration `json:"-"`
 	// ReplaceAfter is the time for which a node is down before its replicas are re-created on others. 0 selects the default.
 	ReplaceAfter time.Duration `json:"-"`
 	// TrustsAnchorAfterReboot lets a site that ran alone serve all envelopes after a power loss, without an operator. It is off
@@ -76,11 +81,12 @@ type clusterDocument struct {
 	FileGracePeriod *duration `json:"file_grace_period"`
 	GCInterval      *duration `json:"gc_interval"`
 	AuditInterval   *duration `json:"audit_interval,omitzero"`
+	EraseWithin     *duration `json:"erase_within,omitzero"`
 	ReplaceAfter    *duration `json:"replace_after"`
 }
 
 func (c *Cluster) newDocument() *clusterDocument {
-	return &clusterDocument{c, (*duration)(&c.FileGracePeriod), (*duration)(&c.GCInterval), (*duration)(&c.AuditInterval), (*duration)(&c.ReplaceAfter)}
+	return &clusterDocument{c, (*duration)(&c.FileGracePeriod), (*duration)(&c.GCInterval), (*duration)(&c.AuditInterval), (*duration)(&c.EraseWithin), (*duration)(&c.ReplaceAfter)}
 }
 
 type duration time.Duration
@@ -94,6 +100,9 @@ func (d *duration) UnmarshalText(text []byte) error {
 	*d = duration(parsed)
 	return err
 }
+
+// GetEraseWithin returns EraseWithin, or its default for 0.
+func (c *Cluster) GetEraseWithin() time.Duration { return cmp.Or(c.EraseWithin, DefaultEraseWithin) }
 
 // GetNodeIDs returns the nodes of site in ascending order.
 func (c *Cluster) GetNodeIDs(site ids.Site) []ids.NodeID {
@@ -132,6 +141,8 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("GC interval %s is not positive", c.GCInterval)
 	case c.AuditInterval < 0:
 		return fmt.Errorf("audit_interval %s is negative", c.AuditInterval)
+	case c.EraseWithin < 0:
+		return fmt.Errorf("erase_within %s is negative", c.EraseWithin)
 	case c.ReplaceAfter < 0:
 		return fmt.Errorf("replace_after %s is negative", c.ReplaceAfter)
 	}

@@ -73,7 +73,7 @@ func prepareLayout(options *Options, ports *portReservations) (*provision.Layout
 	if existing != nil {
 		options.isResumed = true
 		existing.FileGracePeriod, existing.GCInterval, existing.ReplaceAfter = options.FileGracePeriod, options.GCInterval, options.ReplaceAfter
-		existing.AuditInterval = options.AuditInterval
+		existing.AuditInterval, existing.EraseWithin = options.AuditInterval, options.EraseWithin
 		return provision.NewLayout(*existing, machines)
 	}
 	return provision.CreateCluster(options.getConfigDirectory(""), provision.Options{
@@ -81,6 +81,7 @@ func prepareLayout(options *Options, ports *portReservations) (*provision.Layout
 		ShardCount:              options.ShardCount,
 		FileGracePeriod:         options.FileGracePeriod,
 		GCInterval:              options.GCInterval,
+		EraseWithin:             options.EraseWithin,
 		AuditInterval:           options.AuditInterval,
 		ReplaceAfter:            options.ReplaceAfter,
 		TrustsAnchorAfterReboot: options.TrustsAnchorAfterReboot,

@@ -36,8 +36,8 @@ type Options struct {
 	WANBandwidthMbit int
 	// RTT is the round-trip time between sites. 0 is no delay.
 	RTT time.Duration
-	// FileGracePeriod, GCInterval, AuditInterval and ReplaceAfter select the default if they are 0.
-	FileGracePeriod, GCInterval, AuditInterval, ReplaceAfter time.Duration
+	// FileGracePeriod, GCInterval, AuditInterval, EraseWithin and ReplaceAfter select the default if they are 0.
+	FileGracePeriod, GCInterval, AuditInterval, EraseWithin, ReplaceAfter time.Duration
 	// TrustsAnchorAfterReboot applies only to a new cluster.
 	TrustsAnchorAfterReboot bool
 	// ProxiesInsideSites also routes the traffic between the nodes of one site through the proxy, so that it can be cut.
