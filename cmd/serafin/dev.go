@@ -51,6 +51,7 @@ and a second start on DIR resumes with the same data.`,
 	flags.IntVar(&options.WANBandwidthMbit, "wan-bandwidth-mbit", 0, "bandwidth cap of each direction in Mbit/s; 0 is no cap")
 	flags.IntVar(&options.BasePort, "base-port", provision.DefaultAPIPort, "API ports start at this port plus 1; 0 picks free ports")
 	addGCFlags(command, &options.FileGracePeriod, &options.GCInterval, &options.AuditInterval, &options.EraseWithin)
+	options.ArchiveAfter = flags.Duration("archive-after", 0, "archive each envelope in DIR/archive this long after its end; 0s is at once (default: attach no archive)")
 	addReplaceAfterFlag(command, &options.ReplaceAfter)
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
@@ -66,6 +67,9 @@ func normalizeDevOptions(command *cobra.Command, options *devcluster.Options) er
 	}
 	if !command.Flags().Changed("nodes-per-site") {
 		options.NodesPerSite = 0
+	}
+	if !command.Flags().Changed("archive-after") {
+		options.ArchiveAfter = nil
 	}
 	options.FileGracePeriod = cmp.Or(options.FileGracePeriod, time.Nanosecond)
 	return nil

@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newCertCommand(),
 		newVersionCommand(),
 		newSiteCommand(),
+		newArchiveCommand(),
 		newForkCommand(),
 		newNodeCommand(),
 		newWitnessCommand(),

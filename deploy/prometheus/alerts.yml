@@ -244,6 +244,46 @@ groups:
           summary: "A token in use expires soon. serafin status names it."
           runbook: runbook.md#expiry
 
+      - alert: SerafinArchiveAwaited
+        expr: max by (site) (serafin_archive_awaited) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} is being rebuilt without its archive."
+          runbook: runbook.md#archive
+
+      - alert: SerafinArchiveFailing
+        expr: max by (site) (serafin_archive_failing) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of site {{ $labels.site }} fails."
+          runbook: runbook.md#archive
+
+      - alert: SerafinArchiveDamaged
+        expr: sum by (site) (serafin_archive_damaged_bundles) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Bundles of site {{ $labels.site }} await their repair."
+          runbook: runbook.md#archive
+
+      - alert: SerafinArchiveLagging
+        expr: max by (site) (serafin_archive_lag_seconds) > 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} archives envelopes over a day late."
+          runbook: runbook.md#archive
+
+      - alert: SerafinHotHeadroomLow
+        expr: serafin_disk_free_bytes / serafin_disk_size_bytes < 0.3 and serafin_archive_attached == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has little space for an outage, during which nothing is evicted."
+          runbook: runbook.md#archive
+
       - alert: SerafinCleanupStalled
         expr: max by (site) (increase(serafin_gc_rounds_total[1d])) == 0
         for: 1d

@@ -41,6 +41,9 @@ type Cluster struct {
 	network  *memnet.Network
 	log      *clusterLog
 	machines []*machine
+	options  devcluster.Options
+	// objectStores maps a location to an *objectstoretest.Memory.
+	objectStores sync.Map
 	// mutex guards the state of the machines. No holder waits.
 	mutex sync.Mutex
 }
@@ -52,7 +55,7 @@ func Start(t *testing.T, options devcluster.Options, hostCount int) *Cluster {
 	t.Helper()
 	require.Zero(t, options.WANBandwidthMbit, "a virtual cluster has no bandwidth cap")
 	require.Empty(t, options.Executable, "a virtual cluster runs the code of the test binary")
-	c := &Cluster{t: t, network: memnet.New(options.RTT)}
+	c := &Cluster{t: t, options: options, network: memnet.New(options.RTT)}
 	var err error
 	c.log, err = installLog(filepath.Join(options.Directory, "logs", "cluster.log"), c.reportCrash)
 	require.NoError(t, err)
@@ -95,7 +98,7 @@ func (c *Cluster) addMachine(configDirectory string) error {
 	if err != nil {
 		return err
 	}
-	configuration.Directory = ConfigDirectory
+	configuration.Directory, configuration.Archives = ConfigDirectory, c.options.GetArchives()
 	m := &machine{cluster: c, configuration: *configuration, bootNumber: 1, disk: &disk{MemFS: vfs.NewCrashableMem()}}
 	c.machines = append(c.machines, m)
 	_, err = vfs.Clone(vfs.Default, m.disk, configDirectory, ConfigDirectory)

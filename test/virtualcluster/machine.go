@@ -91,7 +91,8 @@ func (m *machine) newEnvironment(p *process) node.Environment {
 		ReadClocks: func() clock.Reading {
 			return clock.Reading{Monotonic: clock.ReadClock(), Boot: clock.ReadClock(), Wall: time.Duration(time.Now().UnixNano())}
 		},
-		ReadCPUTimes: func() pacing.CPUTimes { return pacing.CPUTimes{} },
+		ReadCPUTimes:    func() pacing.CPUTimes { return pacing.CPUTimes{} },
+		OpenObjectStore: m.cluster.openObjectStore,
 		ExitProcess: func() {
 			m.handleExit(p, errors.New("exit status 1"))
 			runtime.Goexit()

@@ -69,6 +69,8 @@ type Cluster struct {
 	EraseWithin time.Duration `json:"-"`
 	// ReplaceAfter is the time for which a node is down before its replicas are re-created on others. 0 selects the default.
 	ReplaceAfter time.Duration `json:"-"`
+	// Archives is indexed by the name of a site.
+	Archives map[string]*Archive `json:"archives,omitempty"`
 	// TrustsAnchorAfterReboot lets a site that ran alone serve all envelopes after a power loss, without an operator. It is off
 	// by default, because a machine that is restored with its anchor file can then seal an envelope twice. Turn it on if no
 	// machine is ever restored from a snapshot (journal/power-cuts.md). It may differ between the processes.

@@ -95,6 +95,10 @@ func (c *Cluster) configureMembers(context.Context) error {
 	if err != nil {
 		return err
 	}
+	layout.Cluster.Archives = c.options.GetArchives()
+	if err := c.options.createArchiveDirectories(); err != nil {
+		return err
+	}
 	targets := map[ids.NodeID]netip.AddrPort{}
 	for _, settings := range layout.Processes {
 		targets[settings.Self] = netip.MustParseAddrPort(settings.PeerListenAddress)

@@ -38,6 +38,8 @@ type Options struct {
 	RTT time.Duration
 	// FileGracePeriod, GCInterval, AuditInterval, EraseWithin and ReplaceAfter select the default if they are 0.
 	FileGracePeriod, GCInterval, AuditInterval, EraseWithin, ReplaceAfter time.Duration
+	// ArchiveAfter, unless it is nil, attaches GetArchiveDirectory to each site. The archives stay attached in later runs.
+	ArchiveAfter *time.Duration
 	// TrustsAnchorAfterReboot applies only to a new cluster.
 	TrustsAnchorAfterReboot bool
 	// ProxiesInsideSites also routes the traffic between the nodes of one site through the proxy, so that it can be cut.
@@ -81,6 +83,8 @@ func (o *Options) resolveDefaults(existing *config.Cluster) error {
 		return fmt.Errorf("--nodes-per-site %d is not between %d and %d", o.NodesPerSite, config.MinNodesPerSite, maxNodesPerSite)
 	case o.BasePort < 0 || o.BasePort > maxBasePort:
 		return fmt.Errorf("--base-port %d is not between 0 and %d", o.BasePort, maxBasePort)
+	case o.ArchiveAfter != nil && *o.ArchiveAfter < 0:
+		return fmt.Errorf("--archive-after %s is negative", *o.ArchiveAfter)
 	case o.RTT < 0:
 		return fmt.Errorf("--rtt %s is negative", o.RTT)
 	case o.WANBandwidthMbit < 0:

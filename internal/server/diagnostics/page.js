@@ -80,6 +80,16 @@ function describeBacklog({ owed, rate, seconds_left: secondsLeft }) {
   ];
 }
 
+function describeArchive(archive) {
+  return [
+    ["Location", archive.attachment.location],
+    ["Archived", `${formatCount(archive.envelopes, "envelope")}, ${formatBytes(archive.bytes)}`],
+    ["Lag", archive.lag_seconds < 1 ? "none" : formatDuration(archive.lag_seconds)],
+    ["Eviction", archive.attachment.evict ? "on" : "off"],
+    archive.damaged_bundles > 0 && ["Awaiting repair", formatCount(archive.damaged_bundles, "bundle")],
+  ];
+}
+
 function renderNodes(nodes) {
   const renderHeader = (scope, text) => Object.assign(createElement("th", "", text), { scope });
   const rows = nodes.map((node) => {
@@ -114,6 +124,7 @@ function renderSite(site, report) {
       site.moving_shards + site.moving_file_groups > 0 && ["Moving", `${formatCount(site.moving_shards, "shard")}, ${formatCount(site.moving_file_groups, "file group")}`],
       ["Cleanup rounds", formatNumber(site.gc_rounds_completed)],
     ]),
+    ...(site.archive?.attachment ? renderFacts("Archive", describeArchive(site.archive)) : []),
     createElement("h3", "", `Nodes: ${site.nodes_up} of ${site.nodes.length} up`), renderNodes(site.nodes),
     createElement("p", "note", `Version ${[...new Set(site.nodes.map((node) => node.version).filter(Boolean))].join(", ")}`));
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/archiveapi"
 	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/storeapi"
@@ -64,6 +65,8 @@ type SiteReport struct {
 	SingleRackGroups int `json:"single_rack_groups"`
 	// Audit is nil while the site map has no leader.
 	Audit *audit.Status `json:"audit,omitempty"`
+	// Archive is nil if the site has none.
+	Archive *archiveapi.Status `json:"archive,omitempty"`
 	// UnderReplicated counts shards and file groups with fewer than three current copies.
 	UnderReplicated   int    `json:"under_replicated"`
 	MovingShards      int    `json:"moving_shards"`

@@ -11,6 +11,7 @@ import (
 	"serafin.example/store/internal/base/buildinfo"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/archiveapi"
 	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
@@ -33,6 +34,8 @@ type NodeSample struct {
 	KeyChangeDigest      uint64
 	// Audit is nil unless the node leads the site map.
 	Audit *audit.Status
+	// Archive is nil if the site has none.
+	Archive *archiveapi.Status
 	// WitnessCertificates is nil unless the witness has answered.
 	WitnessCertificates *CertificateReport
 	ExpiringTokens      []auth.ExpiringToken
@@ -98,6 +101,7 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 	sample.WitnessCertificates, sample.ExpiringTokens = <-witnessCertificates, options.ListExpiringTokens()
 	s.sampleHealth(sample)
 	sample.Audit = options.GetAuditStatus()
+	sample.Archive = options.GetArchiveStatus()
 	sample.LostFiles, sample.IsLostFileReferenced = options.Files.Losses.ListLostFiles()
 	for _, node := range siteMap.GetNodes() {
 		if options.Liveness.IsUp(node) {

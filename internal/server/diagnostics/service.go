@@ -22,6 +22,7 @@ import (
 	"serafin.example/store/internal/cluster/membership"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/archiveapi"
 	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/storeapi"
@@ -77,6 +78,7 @@ type Options struct {
 	GetKeyChangeDigest    func() uint64
 	CountDivergedReplicas func() int64
 	GetAuditStatus        func() *audit.Status
+	GetArchiveStatus      func() *archiveapi.Status
 	GetAgreedTime         func() time.Time
 }
 

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"serafin.example/store/internal/archive/objectstore"
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/logqueue"
 	"serafin.example/store/internal/disk/anchor"
@@ -25,6 +26,8 @@ type Environment struct {
 	NewDiskProbe func(directory string) func() error
 	ReadClocks   func() clock.Reading
 	ReadCPUTimes func() pacing.CPUTimes
+	// OpenObjectStore opens the location of an archive.
+	OpenObjectStore func(location, credentialsFile string) (objectstore.Store, error)
 	// ExitProcess ends the process with a failure and without cleanup. It does not return.
 	ExitProcess func()
 }
@@ -32,14 +35,15 @@ type Environment struct {
 // NewSystemEnvironment returns the Environment of the operating system.
 func NewSystemEnvironment() Environment {
 	return Environment{
-		Network:      tcpsocket.System,
-		FS:           space.InodeAwareFS{FS: vfs.Default},
-		IdentifyFile: anchor.ReadSystemIdentity,
-		IsWritable:   func(directory string) bool { return unix.Access(directory, unix.W_OK) == nil },
-		NewDiskProbe: monitor.NewDiskProbe,
-		ReadClocks:   clock.ReadClocks,
-		ReadCPUTimes: readCPUTimes,
-		ExitProcess:  logqueue.ExitProcess,
+		Network:         tcpsocket.System,
+		FS:              space.InodeAwareFS{FS: vfs.Default},
+		IdentifyFile:    anchor.ReadSystemIdentity,
+		IsWritable:      func(directory string) bool { return unix.Access(directory, unix.W_OK) == nil },
+		NewDiskProbe:    monitor.NewDiskProbe,
+		ReadClocks:      clock.ReadClocks,
+		ReadCPUTimes:    readCPUTimes,
+		OpenObjectStore: objectstore.Open,
+		ExitProcess:     logqueue.ExitProcess,
 	}
 }
 

@@ -46,6 +46,7 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Merge: n.merge, Store: options.Store,
 		GetKeyChangeCount: n.keys.GetChangeCount, GetKeyChangeDigest: n.keys.GetChangeDigest,
 		CountDivergedReplicas: n.raft.CountDivergedReplicas,
+		GetArchiveStatus:      n.archiver.GetStatus,
 		GetAuditStatus:        n.auditor.Load().GetStatus,
 		GetAgreedTime:         n.clock.GuessTime,
 		GetCertificates:       n.process.GetCertificates,
@@ -59,5 +60,6 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	options.RecordTenantName, options.Routes = n.tenants.RecordTenantName, append(options.Routes, adminapi.GetTenantRoute(n.tenants))
 	options.CheckDisks, options.NodeName = n.checkShardDisks, n.process.Self.String()
 	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), adminapi.GetMergeRoutes(n.merge)), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), diagnostics.NewStatusPageRoute())
+	options.Routes = append(options.Routes, adminapi.GetArchiveRoutes(n.archiver, n.process.Self.GetSite())...)
 	return options
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/records/shard"
 )
@@ -90,4 +91,29 @@ func (h *Host) runOnReplica(ctx context.Context, id ids.Shard, task func(hosted 
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+// Archiver is the blocking form of shard.Archive.
+type Archiver interface {
+	DrainOwedFiles(context.Context, ids.Shard, shard.OwedBatch, storeapi.Bases) []storeapi.DrainFailure
+	SelectLostFiles(ctx context.Context, id ids.Shard, batch shard.OwedBatch, absent []ids.FileInfo) ([]ids.FileInfo, error)
+}
+
+// SetArchiver must precede the first replica.
+func (h *Host) SetArchiver(archiver Archiver) { h.archiver = archiver }
+
+func (r *hostedReplica) IsArchiveAttached() bool { return r.host.options.GetMap().GetArchive() != nil }
+
+func (r *hostedReplica) DrainOwedFiles(batch shard.OwedBatch, bases storeapi.Bases, done func([]storeapi.DrainFailure)) {
+	go func() {
+		failures := r.host.archiver.DrainOwedFiles(r.host.ctx, r.shard, batch, bases)
+		r.runTask(func() { done(failures) })
+	}()
+}
+
+func (r *hostedReplica) SelectLostFiles(batch shard.OwedBatch, absent []ids.FileInfo, done func([]ids.FileInfo, error)) {
+	go func() {
+		lost, err := r.host.archiver.SelectLostFiles(r.host.ctx, r.shard, batch, absent)
+		r.runTask(func() { done(lost, err) })
+	}()
 }

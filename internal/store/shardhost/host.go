@@ -56,6 +56,7 @@ type Host struct {
 	Uploads   *UploadRegistry
 
 	options  Options
+	archiver Archiver
 	router   *router
 	activity activityTracker
 	ctx      context.Context

@@ -51,7 +51,7 @@ func (r *hostedReplica) Restore() {
 		r.replica.Close()
 	}
 	options := r.host.options.Replica
-	options.Shard, options.RequestFlush = r.shard, r.requestFlush
+	options.Shard, options.RequestFlush, options.Archive = r.shard, r.requestFlush, r
 	replica, err := shard.NewReplica(options, r)
 	mustSucceed(err)
 	r.replica = replica

@@ -1,0 +1,187 @@
+package archiver
+
+// This file keeps `serafin site declare-destroyed` from removing steps whose files are in the archive.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/archive/sitearchive"
+	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/records/shard"
+)
+
+const (
+	// adoptionTimeout ends a declaration's wait for the adoptions, which continue.
+	adoptionTimeout      = time.Minute
+	adoptionPollInterval = 200 * time.Millisecond
+)
+
+// adoptionScope identifies an owed list and an archive. A reseeded shard has another detachNumber.
+type adoptionScope struct{ archiveID, detachNumber, lastOwedSequence uint64 }
+
+// adoption is a walk over a shard's owed list that commits the locator of each envelope with a bundle. Service.mutex guards it.
+type adoption struct {
+	scope adoptionScope
+	// endTime is zero while it runs.
+	endTime time.Time
+	err     error
+}
+
+// SelectLostFiles implements shardhost.Archiver.
+func (s *Service) SelectLostFiles(ctx context.Context, id ids.Shard, batch shard.OwedBatch, absent []ids.FileInfo) ([]ids.FileInfo, error) {
+	attachedID := s.options.Archives.GetAttachment().ID
+	if batch.FormerArchiveID != 0 && batch.FormerArchiveID != attachedID {
+		return nil, problem.Unavailablef(problem.ReasonFileUnavailable,
+			"site %[1]s had archive %[2]s, which may hold the files that it lacks; attach it with `serafin archive attach %[1]s`, or run `serafin archive confirm-loss %[1]s`",
+			s.options.Transport.GetSelf().GetSite(), sitearchive.FormatID(batch.FormerArchiveID))
+	}
+	if attachedID == 0 {
+		return absent, nil
+	}
+	current, err := s.openSession(id)
+	if err == nil {
+		absent, err = current.selectLostFiles(ctx, batch, absent)
+	}
+	if err != nil {
+		return nil, problem.Unavailablef(problem.ReasonFileUnavailable, "the archive may hold files that this site lacks, and gives no definite answer: %v", err)
+	}
+	return absent, nil
+}
+
+func (s *session) selectLostFiles(ctx context.Context, batch shard.OwedBatch, absent []ids.FileInfo) ([]ids.FileInfo, error) {
+	// A file may be in the bundle of any envelope that lists it, so all shards need their locators first.
+	if err := s.requestIdentity(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.waitForAdoptions(ctx); err != nil {
+		return nil, err
+	}
+	keys := getEnvelopeKeys(batch.Records)
+	results, err := s.adoptBundles(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	// A record needs a file hot unless its envelope's bundle contains it. The files of an envelope that was ever archived are kept.
+	isNeededHot, isKept := map[ids.FileKey]bool{}, map[ids.FileKey]bool{}
+	for _, record := range batch.Records {
+		if len(record.EnvelopeKey) == 0 {
+			continue
+		}
+		source := results[ids.EnvelopeKey(record.EnvelopeKey)].source
+		wasArchived, err := s.wasArchived(ctx, source)
+		if err != nil {
+			return nil, err
+		}
+		table := parseFileTable(source.Locator)
+		for _, file := range record.Files {
+			key := ids.FileKey(file.Key)
+			isNeededHot[key] = isNeededHot[key] || !containsFile(table, key) || !s.isIntact(source.Locator)
+			isKept[key] = isKept[key] || wasArchived
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(absent), func(file ids.FileInfo) bool { return !isNeededHot[file.Key] || isKept[file.Key] }), nil
+}
+
+func (s *session) wasArchived(ctx context.Context, source *shard.ArchiveEnvelope) (bool, error) {
+	if source.Locator != nil {
+		return true, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	bundles, err := s.archive.ListBundles(ctx, source.Key)
+	return len(bundles) > 0, err
+}
+
+// adoptBundles fails unless the archive has answered for each of keys.
+func (s *session) adoptBundles(ctx context.Context, keys []ids.EnvelopeKey) (locateResults, error) {
+	results, err := s.locateEnvelopes(ctx, keys, (*session).adoptBundle, func(results locateResults, change *shard.ArchiveChange) {
+		for _, adopted := range change.Locators {
+			if adopted.Next.IsDamaged {
+				change.AddedDueRows = append(change.AddedDueRows, s.newDueRow(results[ids.EnvelopeKey(adopted.EnvelopeKey)].source))
+			}
+		}
+	})
+	for _, result := range results {
+		err = cmp.Or(err, result.err)
+	}
+	return results, err
+}
+
+func (s *session) waitForAdoptions(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, adoptionTimeout)
+	defer cancel()
+	if err := s.callAllShards(ctx, nodeCall{AdoptedArchiveID: s.archive.ID}); err != nil {
+		return fmt.Errorf("search the archive for the owed envelopes: %w", err)
+	}
+	return nil
+}
+
+// callAllShards repeats call until the leader of each shard has completed it, or a node fails.
+func (s *Service) callAllShards(ctx context.Context, call nodeCall) error {
+	isComplete := map[ids.Shard]bool{}
+	for {
+		for node, reply := range s.callNodes(ctx, call) {
+			if reply.Error != "" {
+				return fmt.Errorf("node %s: %s", node, reply.Error)
+			}
+			for _, id := range reply.CompletedShards {
+				isComplete[id] = true
+			}
+		}
+		if len(isComplete) == s.options.ShardCount {
+			return nil
+		}
+		if clock.Sleep(ctx, adoptionPollInterval) != nil {
+			return fmt.Errorf("%d of %d shards have finished; repeat the command", len(isComplete), s.options.ShardCount)
+		}
+	}
+}
+
+// pollAdoption starts the adoption of a led shard unless it runs or has just ended. It returns a failure once.
+func (s *Service) pollAdoption(id ids.Shard, archiveID uint64, header *shard.Header) (isComplete bool, err error) {
+	if header.GetOwed().GetRecordCount() == 0 || header.GetProtocol() == nil {
+		return true, nil
+	}
+	current, err := s.openSession(id)
+	if err != nil || current.archive.ID != archiveID {
+		return false, cmp.Or(err, errAttachmentChanged)
+	}
+	scope := adoptionScope{archiveID, header.Protocol.DetachNumber, header.Owed.LastSequence}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch walk := s.adoptions[id]; {
+	case walk == nil:
+	case walk.endTime.IsZero():
+		return false, nil
+	case walk.err != nil && time.Since(walk.endTime) < pollInterval && !isInterruption(walk.err):
+		return false, walk.err
+	case walk.err == nil && walk.scope == scope:
+		return true, nil
+	}
+	walk := &adoption{scope: scope}
+	s.adoptions[id] = walk
+	go func() {
+		err := current.adoptOwedBundles(s.lifetime)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		walk.endTime, walk.err = time.Now(), err
+	}()
+	return false, nil
+}
+
+func (s *session) adoptOwedBundles(ctx context.Context) error {
+	err := s.adoptArchive(ctx)
+	for cursor, isFirstPage := []byte(nil), true; err == nil && (isFirstPage || cursor != nil); isFirstPage = false {
+		var records []*shard.OwedRecord
+		if err = s.readShard(ctx, func(rows shard.Reader) { records, cursor = shard.ListOwedRecords(rows, cursor) }); err == nil {
+			_, err = s.adoptBundles(ctx, getEnvelopeKeys(records))
+		}
+	}
+	return err
+}

@@ -1,0 +1,140 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/flow/pacing"
+	"serafin.example/store/internal/records/shard"
+)
+
+// backfillPageSize is the number of envelopes that one command of the backfill covers.
+const backfillPageSize = 256
+
+// getDueTime returns the latest end of an envelope that is due.
+func (s *session) getDueTime() (timeUnixMicro int64) {
+	return s.options.GetTime().Add(-s.archive.ArchiveAfter).UnixMicro()
+}
+
+func (s *session) needsBackfill(_ shard.Reader, state *shard.ArchiveState) bool {
+	return state.GetArchiveId() != s.archive.ID || state.BackfillCursor != nil
+}
+
+// adoptArchive makes the session's archive that of the shard.
+func (s *session) adoptArchive(ctx context.Context) error {
+	var adoptedID uint64
+	err := s.readShard(ctx, func(rows shard.Reader) { adoptedID = shard.ReadHeader(rows).Archive.GetArchiveId() })
+	if err != nil || adoptedID == s.archive.ID {
+		return err
+	}
+	return s.commitChange(ctx, &shard.ArchiveChange{IsAdoption: true})
+}
+
+// backfillDueRows visits the envelopes that had ended before the shard adopted the archive.
+func (s *session) backfillDueRows(ctx context.Context) error {
+	err := s.adoptArchive(ctx)
+	for isComplete := false; err == nil && !isComplete; {
+		var change *shard.ArchiveChange
+		err = s.runBatch(ctx, pacing.WeightMaintenance, func() error {
+			return s.readShard(ctx, func(rows shard.Reader) { change = s.readBackfillPage(rows) })
+		})
+		if isComplete = change == nil; err == nil && !isComplete {
+			err = s.commitChange(ctx, change)
+		}
+	}
+	return err
+}
+
+// readBackfillPage returns nil if the backfill is complete.
+func (s *session) readBackfillPage(rows shard.Reader) *shard.ArchiveChange {
+	cursor := shard.ReadHeader(rows).Archive.GetBackfillCursor()
+	if cursor == nil {
+		return nil
+	}
+	change := &shard.ArchiveChange{Backfill: &shard.BackfillProgress{Cursor: cursor}}
+	for range backfillPageSize {
+		key, isFound := shard.FindNextEnvelope(rows, cursor)
+		if !isFound {
+			return change
+		}
+		cursor = shard.GetCursorAfter(key)
+		source := shard.ReadArchiveEnvelope(rows, key)
+		if s.needsBundle(source) {
+			change.AddedDueRows = append(change.AddedDueRows, s.newDueRow(source))
+		}
+		if locator := source.Locator; locator != nil && locator.ArchiveId != s.archive.ID && !locator.IsDamaged {
+			change.Locators = append(change.Locators, newDamageChange(key, locator))
+		}
+	}
+	change.Backfill.NextCursor = cursor
+	return change
+}
+
+// newDueRow makes an envelope that was archived before due at once.
+func (s *session) newDueRow(source *shard.ArchiveEnvelope) *shard.QueueRow {
+	row := &shard.QueueRow{TimeUnixMicro: source.TimeUnixMicro, EnvelopeKey: source.Key[:]}
+	if source.Locator != nil {
+		row.TimeUnixMicro = s.getDueTime()
+	}
+	return row
+}
+
+func (s *session) listDueRows(rows shard.Reader, after *shard.QueueRow, limit int) []*shard.QueueRow {
+	dueTime := s.getDueTime()
+	return slices.DeleteFunc(shard.ListDueRows(rows, after, limit), func(row *shard.QueueRow) bool { return row.TimeUnixMicro > dueTime })
+}
+
+func (s *session) hasDueRows(rows shard.Reader, _ *shard.ArchiveState) bool {
+	return len(s.listDueRows(rows, nil, 1)) > 0
+}
+
+func (s *session) archiveDueEnvelopes(ctx context.Context) error {
+	return s.walkQueue(ctx, s.listDueRows, func(page []*shard.QueueRow) (firstFailure, err error) {
+		_, err = s.locateEnvelopes(ctx, getEnvelopeKeys(page), (*session).archiveEnvelope, func(results locateResults, change *shard.ArchiveChange) {
+			for _, row := range page {
+				switch result := results[ids.EnvelopeKey(row.EnvelopeKey)]; {
+				case result.err != nil:
+					firstFailure = cmp.Or(firstFailure, result.err)
+				case s.needsBundle(result.source):
+					// The envelope ends with a later step than the row's.
+					change.SettledDueRows, change.AddedDueRows = append(change.SettledDueRows, row), append(change.AddedDueRows, s.newDueRow(result.source))
+				default:
+					change.SettledDueRows = append(change.SettledDueRows, row)
+				}
+			}
+		})
+		return firstFailure, err
+	})
+}
+
+type listFunc func(rows shard.Reader, after *shard.QueueRow, limit int) []*shard.QueueRow
+
+// walkQueue passes each page of a queue to process once. It continues after the failure of a row, and returns the first.
+func (s *session) walkQueue(ctx context.Context, listRows listFunc, process func([]*shard.QueueRow) (firstFailure, err error)) (firstFailure error) {
+	for after := (*shard.QueueRow)(nil); ; {
+		var page []*shard.QueueRow
+		err := s.runBatch(ctx, pacing.WeightArchive, func() error {
+			if err := s.readShard(ctx, func(rows shard.Reader) { page = listRows(rows, after, batchSize) }); err != nil || len(page) == 0 {
+				return err
+			}
+			failure, err := process(page)
+			firstFailure = cmp.Or(firstFailure, failure)
+			return err
+		})
+		if err != nil || len(page) < batchSize {
+			return cmp.Or(err, firstFailure)
+		}
+		after = page[len(page)-1]
+	}
+}
+
+func getEnvelopeKeys[Row interface{ GetEnvelopeKey() []byte }](rows []Row) (keys []ids.EnvelopeKey) {
+	for _, row := range rows {
+		if key := row.GetEnvelopeKey(); len(key) > 0 && !slices.Contains(keys, ids.EnvelopeKey(key)) {
+			keys = append(keys, ids.EnvelopeKey(key))
+		}
+	}
+	return keys
+}
