@@ -32,28 +32,28 @@ func Run(ctx context.Context, output io.Writer) (err error) {
 
 	fmt.Fprintf(output, "Starting two sites of %d nodes and a witness, %v apart, in %s\n", nodesPerSite, roundTripTime, directory)
 	startTime := time.Now()
-	cluster, err := devcluster.Start(ctx, devcluster.Options{Directory: directory, NodesPerSite: nodesPerSite, RTT: roundTripTime})
+	cluster, err := devcluster.Start(ctx, devcluster.Options{Directory: directory, NodesPerSite: nodesPerSite, RTT: roundTripTime, ArchiveAfter: new(time.Duration)})
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
 	defer func() { err = errors.Join(err, cluster.Stop()) }()
 	printStage(output, startTime, "The cluster is up and in sync.")
 
-	api, err := newClient(directory)
+	file, err := clusterfile.Read(filepath.Join(directory, clusterfile.Name))
+	if err != nil {
+		return err
+	}
+	api, err := newClient(file)
 	if err != nil {
 		return err
 	}
 	defer api.CloseIdleConnections()
-	return runScenario(ctx, output, api, func(ctx context.Context, arguments ...string) error {
+	return runScenario(ctx, output, file, api, func(ctx context.Context, arguments ...string) error {
 		return devcluster.ApplyFault(ctx, directory, arguments...)
 	})
 }
 
-func newClient(directory string) (*client.Client, error) {
-	file, err := clusterfile.Read(filepath.Join(directory, clusterfile.Name))
-	if err != nil {
-		return nil, err
-	}
+func newClient(file *clusterfile.File) (*client.Client, error) {
 	options, err := clusterclient.NewOptions(file)
 	if err != nil {
 		return nil, err

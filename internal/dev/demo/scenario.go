@@ -11,6 +11,8 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/cli/admin"
+	"serafin.example/store/internal/cli/clusterfile"
 )
 
 const (
@@ -20,6 +22,7 @@ const (
 
 // scenario signs one envelope across the loss and return of site a.
 type scenario struct {
+	cluster *clusterfile.File
 	// api prefers site a. siteClients never fail over, so that each stage uses the site that it names.
 	api         *client.Client
 	siteClients map[string]*client.Client
@@ -32,8 +35,8 @@ type scenario struct {
 	contents map[client.Hash][]byte
 }
 
-func runScenario(ctx context.Context, output io.Writer, api *client.Client, applyFault func(context.Context, ...string) error) error {
-	s := &scenario{api: api, applyFault: applyFault, siteClients: map[string]*client.Client{}, contents: map[client.Hash][]byte{}}
+func runScenario(ctx context.Context, output io.Writer, cluster *clusterfile.File, api *client.Client, applyFault func(context.Context, ...string) error) error {
+	s := &scenario{cluster: cluster, api: api, applyFault: applyFault, siteClients: map[string]*client.Client{}, contents: map[client.Hash][]byte{}}
 	for _, site := range []string{"a", "b"} {
 		var err error
 		if s.siteClients[site], err = api.RestrictToSite(site); err != nil {
@@ -50,6 +53,7 @@ func runScenario(ctx context.Context, output io.Writer, api *client.Client, appl
 		{"sign at site b", func(ctx context.Context) (string, error) { return s.signEnvelope(ctx, "b", "tenant") }},
 		{"verify the seal", s.verifySeal},
 		{"restart site a", s.restartSite},
+		{"archive the envelope", s.waitUntilArchived},
 		{"compare the sites", s.compareSites},
 	}
 	for _, stage := range stages {
@@ -140,6 +144,28 @@ func (s *scenario) waitUntilInSync(ctx context.Context, site string) error {
 			return errors.Join(fmt.Errorf("site %s has state %q: %w", site, status.State, ctx.Err()), err)
 		}
 	}
+}
+
+func (s *scenario) waitUntilArchived(ctx context.Context) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	var bundleSize int64
+	for _, site := range []string{"a", "b"} {
+		operator, err := admin.NewArchiveOperator(s.cluster, site, nil, io.Discard)
+		if err != nil {
+			return "", err
+		}
+		for bundleSize = 0; bundleSize == 0; {
+			status, err := operator.GetStatus(ctx)
+			if err == nil {
+				bundleSize = status.ByteCount
+			}
+			if clock.Sleep(ctx, statusPollInterval) != nil {
+				return "", errors.Join(fmt.Errorf("site %s has archived nothing: %w", site, ctx.Err()), err)
+			}
+		}
+	}
+	return fmt.Sprintf("Each site has archived the envelope and its files as one bundle of %d bytes.", bundleSize), nil
 }
 
 func (s *scenario) compareSites(ctx context.Context) (string, error) {
