@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newExplainCommand(),
 		newKeysCommand(),
 		newCertCommand(),
+		newAuditCommand(),
 		newVersionCommand(),
 		newSiteCommand(),
 		newArchiveCommand(),

@@ -9,6 +9,9 @@ import (
 	"serafin.example/store/internal/domain/envelope"
 )
 
+// CodePurgeAllowed is the result of a dry run in place of an append. No client sees it.
+const CodePurgeAllowed problem.Code = "purge_allowed"
+
 // canAppendPurge needs an attached site, because a purge becomes final only by the peer's confirmation.
 func (m *machine) canAppendPurge(target *history) bool {
 	protocol := m.header.Protocol
@@ -117,6 +120,8 @@ func (e *operationEvaluator) evaluatePurge(o *operation) {
 		e.forwarder.forwardOperation(o)
 	case !e.machine.canAppendPurge(target):
 		e.operations.parkOperation(o)
+	case o.IsDryRun:
+		e.operations.failOperation(o, &problem.Error{Code: CodePurgeAllowed})
 	case o.probeResult == nil:
 		// An unconfirmed purge blocks its envelope, so none is appended in an outage that this site has yet to detect.
 		e.lease.waiters = append(e.lease.waiters, o.suspend())

@@ -27,7 +27,8 @@ func GetArchiveRoutes(service *archiver.Service, site ids.Site) []api.Route {
 }
 
 func newArchiveRoute[Request, Response any](site ids.Site, path, operation string, serve func(context.Context, Request) (Response, error)) api.Route {
-	route := newRoute(http.MethodPost, path, func(request *http.Request) (response Response, err error) {
+	describe := func(*http.Request) (target, detail string, _ error) { return site.String(), "", nil }
+	return newRoute(http.MethodPost, path, api.AuditPost(operation, describe), func(request *http.Request) (response Response, err error) {
 		if named := request.URL.Query().Get("site"); named != site.String() {
 			return response, problem.Errorf(problem.InvalidRequest, "query parameter site is %.20q, but this node belongs to site %s", named, site)
 		}
@@ -37,6 +38,4 @@ func newArchiveRoute[Request, Response any](site ids.Site, path, operation strin
 		}
 		return serve(request.Context(), body)
 	})
-	route.Policies = api.Policies{http.MethodPost: {Audit: &api.Audit{Operation: operation}}}
-	return route
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -34,7 +35,7 @@ type BackupServer struct {
 // GetRoutes returns the operator endpoints.
 func (s *BackupServer) GetRoutes() []api.Route {
 	newBulkAudit := func(operation string) api.Policy {
-		return api.Policy{Audit: &api.Audit{Operation: operation, IsBulk: true}}
+		return api.Policy{Audit: &api.Audit{Operation: operation, Describe: describeTenantOfKey, IsBulk: true}}
 	}
 	newRoute := func(pattern string, get, put api.Handler, putPolicy api.Policy) api.Route {
 		route := api.Route{Pattern: pattern, Access: api.AccessOperator, Handlers: map[string]api.Handler{}, Policies: api.Policies{http.MethodPut: putPolicy}}
@@ -61,6 +62,13 @@ func (s *BackupServer) requireClusterVersion(handle api.Handler) api.Handler {
 		}
 		return handle(writer, request)
 	}
+}
+
+func describeTenantOfKey(request *http.Request) (target, detail string, _ error) {
+	if key, err := backupapi.ParseKey(request.PathValue("key")); err == nil {
+		target = fmt.Sprintf("%x", key.GetTenant())
+	}
+	return target, "", nil
 }
 
 func bindEnvelopeKey(handle func(http.ResponseWriter, *http.Request, ids.EnvelopeKey) error) api.Handler {

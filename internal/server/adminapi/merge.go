@@ -26,26 +26,32 @@ const maxResolutionSize = 1 << 10
 func GetMergeRoutes(service *merge.Service) []api.Route {
 	forks := service.GetForkAdmin()
 	return []api.Route{
-		newRoute(http.MethodGet, ForksPath, func(request *http.Request) (*merge.ForkList, error) {
+		newRoute(http.MethodGet, ForksPath, nil, func(request *http.Request) (*merge.ForkList, error) {
 			return forks.ListForks(request.Context())
 		}),
-		newRoute(http.MethodGet, ForksPath+"/{id}", func(request *http.Request) (*merge.Fork, error) {
+		newRoute(http.MethodGet, ForksPath+"/{id}", nil, func(request *http.Request) (*merge.Fork, error) {
 			return forks.ExportFork(request.Context(), request.PathValue("id"))
 		}),
-		newRoute(http.MethodPost, ForksPath+"/{id}"+ResolveSuffix, func(request *http.Request) (resolution merge.Resolution, _ error) {
+		newRoute(http.MethodPost, ForksPath+"/{id}"+ResolveSuffix, api.AuditPost("fork_resolve", describeResolution), func(request *http.Request) (resolution merge.Resolution, _ error) {
 			if err := json.NewDecoder(io.LimitReader(request.Body, maxResolutionSize)).Decode(&resolution); err != nil {
 				return resolution, problem.Errorf(problem.InvalidRequest, "the body must be a JSON object with branch_id: %v", err)
 			}
 			return resolution, forks.ResolveFork(request.Context(), request.PathValue("id"), resolution)
 		}),
-		newRoute(http.MethodPost, AcknowledgeLossPath, func(request *http.Request) (*merge.Acknowledgement, error) {
+		newRoute(http.MethodPost, AcknowledgeLossPath, api.AuditPost("site_acknowledge_loss", nil), func(request *http.Request) (*merge.Acknowledgement, error) {
 			return service.AcknowledgeLoss(request.Context())
 		}),
 	}
 }
 
-func newRoute[Body any](method, pattern string, serve func(*http.Request) (Body, error)) api.Route {
-	return api.Route{Pattern: pattern, Access: api.AccessOperator, Handlers: map[string]api.Handler{method: func(writer http.ResponseWriter, request *http.Request) error {
+func describeResolution(request *http.Request) (target, detail string, _ error) {
+	var resolution merge.Resolution
+	_ = json.NewDecoder(io.LimitReader(request.Body, maxResolutionSize)).Decode(&resolution) // The handler reports the error.
+	return "", resolution.BranchID, nil
+}
+
+func newRoute[Body any](method, pattern string, policies api.Policies, serve func(*http.Request) (Body, error)) api.Route {
+	return api.Route{Pattern: pattern, Access: api.AccessOperator, Policies: policies, Handlers: map[string]api.Handler{method: func(writer http.ResponseWriter, request *http.Request) error {
 		body, err := serve(request)
 		if err != nil {
 			return err

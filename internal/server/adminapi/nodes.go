@@ -31,16 +31,31 @@ type NodeServer struct {
 
 // GetRoutes returns the operator endpoints.
 func (s *NodeServer) GetRoutes() []api.Route {
-	newRoute := func(suffix string, handlers map[string]api.Handler) api.Route {
-		return api.Route{Pattern: nodeapi.Path + suffix, Access: api.AccessOperator, Handlers: handlers}
+	newRoute := func(suffix string, policies api.Policies, handlers map[string]api.Handler) api.Route {
+		return api.Route{Pattern: nodeapi.Path + suffix, Access: api.AccessOperator, Policies: policies, Handlers: handlers}
 	}
 	return []api.Route{
-		newRoute("", map[string]api.Handler{http.MethodGet: s.listNodes, http.MethodPost: s.addNode}),
-		newRoute("/{name}"+nodeapi.DecommissionSuffix, map[string]api.Handler{http.MethodPost: s.bindNode(s.startDecommission)}),
-		newRoute("/{name}"+nodeapi.CancelSuffix, map[string]api.Handler{http.MethodPost: s.bindNode(s.cancelDecommission)}),
-		newRoute("/{name}"+nodeapi.SafeToStopSuffix, map[string]api.Handler{http.MethodGet: s.bindNode(s.checkStop)}),
-		newRoute("/{name}"+nodeapi.RemovalSuffix, map[string]api.Handler{http.MethodGet: s.bindNode(s.confirmRemoval)}),
+		newRoute("", api.AuditPost("node_add", describeNewNode), map[string]api.Handler{http.MethodGet: s.listNodes, http.MethodPost: s.addNode}),
+		newRoute("/{name}"+nodeapi.DecommissionSuffix, api.AuditPost("node_decommission", describeDecommission), map[string]api.Handler{http.MethodPost: s.bindNode(s.startDecommission)}),
+		newRoute("/{name}"+nodeapi.CancelSuffix, api.AuditPost("node_cancel_decommission", nil), map[string]api.Handler{http.MethodPost: s.bindNode(s.cancelDecommission)}),
+		newRoute("/{name}"+nodeapi.SafeToStopSuffix, nil, map[string]api.Handler{http.MethodGet: s.bindNode(s.checkStop)}),
+		newRoute("/{name}"+nodeapi.RemovalSuffix, nil, map[string]api.Handler{http.MethodGet: s.bindNode(s.confirmRemoval)}),
 	}
+}
+
+func describeNewNode(request *http.Request) (target, detail string, err error) {
+	var node config.Node
+	err = readJSON(nil, request, &node)
+	return node.ID.String(), node.PeerAddress, err
+}
+
+func describeDecommission(request *http.Request) (target, detail string, _ error) {
+	var options nodeapi.DecommissionRequest
+	if err := readJSON(nil, request, &options); err != nil {
+		return "", "", err
+	}
+	encoded, err := json.Marshal(options)
+	return "", string(encoded), err
 }
 
 // bindNode passes the node that the path names to handle.

@@ -22,11 +22,18 @@ const initialBufferSize = 2048
 type bodyReader struct {
 	call       *call
 	readLength int64
+	// unread has bytes that Read returns a second time.
+	unread []byte
 	// err is the result of every further Read.
 	err error
 }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
+	if len(r.unread) > 0 {
+		length := copy(buffer, r.unread)
+		r.unread = r.unread[length:]
+		return length, nil
+	}
 	if r.err != nil {
 		return 0, r.err
 	}

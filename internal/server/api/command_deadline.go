@@ -31,8 +31,12 @@ func (c *call) checkCommandDeadline() (err error) {
 		}
 	}
 	c.ctx = commanddeadline.AttachDisconnectCheck(commanddeadline.AttachDeadline(c.ctx, deadline), client.HasDisconnected)
+	return c.checkCommandExpiry()
+}
+
+func (c *call) checkCommandExpiry() error {
 	switch {
-	case client.HasDisconnected():
+	case c.exchange.GetClientState().HasDisconnected():
 		return problem.Unavailablef(problem.ReasonTimeout, "the sender closed its side of the connection before the request ran").WithNotApplied()
 	case commanddeadline.HasExpired(c.ctx):
 		return problem.Unavailablef(problem.ReasonTimeout, "the time in header %s, by default %s after the request's arrival, has passed", commanddeadline.HeaderName, commanddeadline.Timeout).WithNotApplied()

@@ -107,6 +107,9 @@ func (c *call) writeError(err error) {
 		err = failure
 	}
 	document := c.newProblemDocument(err)
+	if c.audit != nil {
+		c.audit.code = document.Code
+	}
 	if document.Retryable {
 		c.exchange.AddHeader("Retry-After", retryAfterSeconds)
 	}

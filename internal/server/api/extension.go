@@ -33,9 +33,8 @@ func (r Route) toInternalRoute() route {
 	return converted
 }
 
-// runStandardHandler presents the request in the types of net/http.
-func (c *call) runStandardHandler(handle Handler) error {
-	c.cancelOnDisconnect()
+// newStandardRequest presents the request in the types of net/http.
+func (c *call) newStandardRequest() *http.Request {
 	request := (&http.Request{
 		Method: c.request.Method, URL: &url.URL{Path: c.request.Path, RawQuery: c.request.RawQuery}, Pattern: c.route.pattern,
 		Header: c.exchange.CopyHeaders(), Body: io.NopCloser(&c.body), ContentLength: c.request.ContentLength,
@@ -44,8 +43,13 @@ func (c *call) runStandardHandler(handle Handler) error {
 	if name := c.route.lastWildcardName; name != "" {
 		request.SetPathValue(name, c.getLastSegment())
 	}
+	return request
+}
+
+func (c *call) runStandardHandler(handle Handler) error {
+	c.cancelOnDisconnect()
 	writer := &standardWriter{call: c, header: http.Header{}}
-	if err := handle(writer, request); err != nil {
+	if err := handle(writer, c.newStandardRequest()); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusOK)

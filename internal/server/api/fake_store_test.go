@@ -210,6 +210,8 @@ func (s *fakeStore) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, option
 	return record, err
 }
 
+func (s *fakeStore) CheckPurge(context.Context, ids.EnvelopeKey) error { return nil }
+
 func (s *fakeStore) PurgeEnvelope(ctx context.Context, key ids.EnvelopeKey) error {
 	return s.runLocked(ctx, func() error {
 		if stored := s.envelopes[key]; stored != nil && !stored.state.IsTerminal() {

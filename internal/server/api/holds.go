@@ -16,8 +16,8 @@ const holdsRevisionHeaderName = "Serafin-Holds-Revision"
 
 var holdPolicies = Policies{
 	http.MethodGet:    {Scopes: auth.ScopeRead | auth.ScopeHold},
-	http.MethodPut:    {Scopes: auth.ScopeHold, Audit: &Audit{Operation: "hold", Describe: describeHold}},
-	http.MethodDelete: {Scopes: auth.ScopeHold, Audit: &Audit{Operation: "release", Describe: describeHold}},
+	http.MethodPut:    {Scopes: auth.ScopeHold, Audit: &Audit{Operation: "hold", Describe: describeHold, check: (*call).checkHoldTarget}},
+	http.MethodDelete: {Scopes: auth.ScopeHold, Audit: &Audit{Operation: "release", Describe: describeHold, check: (*call).checkHoldTarget}},
 }
 
 func describeHold(request *http.Request) (target, detail string, err error) {
@@ -25,7 +25,16 @@ func describeHold(request *http.Request) (target, detail string, err error) {
 	if failure := custody.CheckHoldName(name); failure != nil {
 		return "", "", failure
 	}
-	return request.PathValue("id"), name, nil
+	return "", name, nil
+}
+
+// checkHoldTarget refuses a request for an unknown or purged envelope.
+func (c *call) checkHoldTarget() error {
+	key, err := c.getEnvelopeKey()
+	if err == nil {
+		_, err = c.Store.ListHolds(c.ctx, key)
+	}
+	return err
 }
 
 func (c *call) listHolds() error {

@@ -27,10 +27,12 @@ type Audit struct {
 	// Operation is the record's name, such as "purge".
 	Operation string
 	// Describe returns the record's target and detail, without personal data. It may read a body of up to 1 MiB, which the
-	// handler then reads again. Its error refuses the request. If it is nil, the target is the value of the route's wildcard.
+	// handler then reads again. Its error refuses the request. The default target is the value of the route's wildcard, or the site.
 	Describe func(*http.Request) (target, detail string, err error)
 	// IsBulk makes all requests of a token in one hour share a record, if their Describe gives the same result or is nil.
 	IsBulk bool
+	// check, unless nil, runs before the record is written. It can refuse or answer a request that would change nothing.
+	check func(*call) error
 }
 
 func (p Policies) getPolicy(method string) Policy {

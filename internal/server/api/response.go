@@ -43,6 +43,9 @@ func (c *call) writeHeader(status int, contentLength int64) {
 	c.status = status
 	// The time that the client takes to read is no load.
 	c.ticket.ReleasePermits()
+	if c.audit != nil {
+		c.finishAudit(status)
+	}
 	c.addTraceHeaders()
 	c.exchange.WriteHeader(status, contentLength)
 }

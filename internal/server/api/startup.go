@@ -16,14 +16,15 @@ func NewStartupServer(options Options, getError func() error) *httpserver.Server
 		if documented.access == AccessPublic && documented.pattern != "/readyz" {
 			continue
 		}
-		refusals := operations{}
+		refusals, unaudited := operations{}, Policies{}
 		for method := range documented.operations {
 			refusals[method] = func(*call) error { return getError() }
+			unaudited[method] = Policy{Scopes: documented.policies.getPolicy(method).Scopes, IsQuery: true}
 		}
-		s.routes[index].operations = refusals
+		s.routes[index].operations, s.routes[index].policies = refusals, unaudited
 		for _, extra := range options.Routes {
 			if extra.Pattern == documented.pattern {
-				s.routes[index].route = extra.toInternalRoute()
+				s.routes[index].operations, s.routes[index].policies = extra.toInternalRoute().operations, documented.policies
 			}
 		}
 	}

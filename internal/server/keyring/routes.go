@@ -21,21 +21,38 @@ const maxRevokedTokenCount = 10000
 
 // GetRoute returns the operator's endpoint.
 func (e *Exchanger) GetRoute() api.Route {
-	return api.Route{Pattern: keychange.Path, Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodGet: e.getSummary, http.MethodPost: e.postChange}}
+	// A command sends its change to every node.
+	policies := api.Policies{http.MethodPost: {Audit: &api.Audit{Operation: "key_change", Describe: e.describeChange, IsBulk: true}}}
+	return api.Route{Pattern: keychange.Path, Access: api.AccessOperator, Policies: policies, Handlers: map[string]api.Handler{http.MethodGet: e.getSummary, http.MethodPost: e.postChange}}
+}
+
+func (e *Exchanger) readChange(request *http.Request) (digest keychange.Digest, change keychange.SignedChange, _ error) {
+	var body keychange.Request
+	if err := json.NewDecoder(io.LimitReader(request.Body, 2*keychange.MaxLength)).Decode(&body); err != nil {
+		return digest, change, problem.Errorf(problem.InvalidRequest, `the body is not {"change": JWS} of at most %d bytes`, 2*keychange.MaxLength)
+	}
+	signed, err := keychange.DecryptChange(e.Ring.options.GetCertificate().PrivateKey, body.Change)
+	if err == nil {
+		digest, change, err = keychange.VerifyChange(e.authorityKeys, signed)
+	}
+	if err != nil {
+		return digest, change, problem.Errorf(problem.InvalidRequest, "%v", err)
+	}
+	return digest, change, nil
+}
+
+func (e *Exchanger) describeChange(request *http.Request) (target, detail string, _ error) {
+	_, change, err := e.readChange(request)
+	if target = change.ID; change.Key != nil {
+		target = change.Key.KeyID
+	}
+	return target, string(change.Kind), err
 }
 
 func (e *Exchanger) postChange(writer http.ResponseWriter, request *http.Request) error {
-	var body keychange.Request
-	if err := json.NewDecoder(io.LimitReader(request.Body, 2*keychange.MaxLength)).Decode(&body); err != nil {
-		return problem.Errorf(problem.InvalidRequest, `the body is not {"change": JWS} of at most %d bytes`, 2*keychange.MaxLength)
-	}
-	signed, err := keychange.DecryptChange(e.Ring.options.GetCertificate().PrivateKey, body.Change)
+	digest, change, err := e.readChange(request)
 	if err != nil {
-		return problem.Errorf(problem.InvalidRequest, "%v", err)
-	}
-	digest, change, err := keychange.VerifyChange(e.authorityKeys, signed)
-	if err != nil {
-		return problem.Errorf(problem.InvalidRequest, "%v", err)
+		return err
 	}
 	if err := e.checkRevocation(digest, change.Kind); err != nil {
 		return err

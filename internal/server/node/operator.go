@@ -61,5 +61,6 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	options.CheckDisks, options.NodeName = n.checkShardDisks, n.process.Self.String()
 	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), adminapi.GetMergeRoutes(n.merge)), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), diagnostics.NewStatusPageRoute())
 	options.Routes = append(options.Routes, adminapi.GetArchiveRoutes(n.archiver, n.process.Self.GetSite())...)
+	options.AuditLog, options.Routes = n.auditLog, append(options.Routes, api.NewAuditRoute(n.auditLog))
 	return options
 }

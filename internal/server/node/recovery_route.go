@@ -30,7 +30,9 @@ func (n *node) serveLossGuard() {
 }
 
 func (n *node) getRecoveryRoute() api.Route {
-	return api.Route{Pattern: "/v1/admin/site/recover", Access: api.AccessOperator, Handlers: map[string]api.Handler{
+	// The command repeats its request until the recovery ends.
+	policies := api.Policies{http.MethodPost: {Audit: &api.Audit{Operation: "site_recover", IsBulk: true}}}
+	return api.Route{Pattern: "/v1/admin/site/recover", Access: api.AccessOperator, Policies: policies, Handlers: map[string]api.Handler{
 		http.MethodPost: func(writer http.ResponseWriter, request *http.Request) error {
 			site, isLossConfirmed, err := api.ParseRecoveryQuery(request.URL.RawQuery)
 			if err != nil {

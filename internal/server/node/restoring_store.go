@@ -42,6 +42,13 @@ func (s restoringStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk st
 	return s.Store.SendBulk(ctx, tenant, bulk, emit)
 }
 
+func (s restoringStore) CheckPurge(ctx context.Context, key ids.EnvelopeKey) error {
+	if s.isRestoring() {
+		return errRestoring
+	}
+	return s.Store.CheckPurge(ctx, key)
+}
+
 func (s restoringStore) PurgeEnvelope(ctx context.Context, key ids.EnvelopeKey) error {
 	if s.isRestoring() {
 		return errRestoring

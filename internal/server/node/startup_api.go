@@ -64,11 +64,11 @@ func (n *node) serveStartupAPI(admission context.Context) (stop func()) {
 			return
 		}
 		server := api.NewStartupServer(api.Options{
-			Verifier: n.keys.GetVerifier(), GetSealKeys: n.keys.GetSealKeys, TLSConfig: n.process.APITLS, ShardCount: n.process.ShardCount,
+			Verifier: n.keys.GetVerifier(), GetSealKeys: n.keys.GetSealKeys, TLSConfig: n.process.APITLS, ShardCount: n.process.ShardCount, AuditLog: n.auditLog,
 			Routes: []api.Route{
 				n.getRecoveryRoute(), n.keys.GetRoute(), statusRoute, diagnostics.NewStatusPageRoute(),
 				{Pattern: "/v1/admin/site/declare-peer-destroyed", Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodPost: n.deferDeclaration}},
-				{Pattern: "/v1/admin/{path...}", Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodGet: refuse, http.MethodPost: refuse}},
+				{Pattern: "/v1/admin/{path...}", Access: api.AccessOperator, Policies: api.Policies{http.MethodPost: {IsQuery: true}}, Handlers: map[string]api.Handler{http.MethodGet: refuse, http.MethodPost: refuse}},
 			},
 		}, n.newAdmissionError)
 		if err := n.apiSocket.replaceServer(server); err != nil {

@@ -15,5 +15,6 @@ func (n *node) getWitnessRoute() api.Route {
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	return api.Route{Pattern: "/v1/admin/witness/confirm-disk", Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodPost: confirmDisk}}
+	describe := func(*http.Request) (target, detail string, _ error) { return "witness", "", nil }
+	return api.Route{Pattern: "/v1/admin/witness/confirm-disk", Access: api.AccessOperator, Policies: api.AuditPost("witness_confirm_disk", describe), Handlers: map[string]api.Handler{http.MethodPost: confirmDisk}}
 }

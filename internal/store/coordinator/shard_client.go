@@ -36,7 +36,7 @@ func (c *shardClient) getFileShard(key ids.FileKey) ids.Shard {
 // submitOperations returns one result per operation. It follows changes of leader, which is safe
 // because every write has a request id.
 func (c *shardClient) submitOperations(ctx context.Context, id ids.Shard, operations []*shard.Operation) ([]*shard.Result, error) {
-	if operations[0].Kind == shard.OperationKind_OPERATION_KIND_WRITE && c.options.IsSpaceScarce() {
+	if operations[0].Kind == shard.OperationKind_OPERATION_KIND_WRITE && !operations[0].IsAuditRecord() && c.options.IsSpaceScarce() {
 		return nil, problem.Unavailablef(problem.ReasonDiskFull, "the disk of the node that received the request is full").WithNotApplied()
 	}
 	// A bulk send outlasts the check at its start.
