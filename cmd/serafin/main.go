@@ -53,6 +53,7 @@ func newRootCommand() *cobra.Command {
 		newSiteCommand(),
 		newArchiveCommand(),
 		newForkCommand(),
+		newBackupCommand(),
 		newNodeCommand(),
 		newWitnessCommand(),
 		newMigrateCommand(),

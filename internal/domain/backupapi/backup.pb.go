@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
+	custody "serafin.example/store/internal/domain/custody"
 	envelope "serafin.example/store/internal/domain/envelope"
 	sync "sync"
 	unsafe "unsafe"
@@ -33,6 +34,8 @@ const (
 	ScanMode_SCAN_MODE_PURGES ScanMode = 2
 	// The envelopes that await the operator's choice of a branch. Only the items' keys are set.
 	ScanMode_SCAN_MODE_FORKS ScanMode = 3
+	// The policies that have changed after the cursor, or all policies if the cursor is void.
+	ScanMode_SCAN_MODE_POLICIES ScanMode = 4
 )
 
 // Enum value maps for ScanMode.
@@ -42,12 +45,14 @@ var (
 		1: "SCAN_MODE_CHANGES",
 		2: "SCAN_MODE_PURGES",
 		3: "SCAN_MODE_FORKS",
+		4: "SCAN_MODE_POLICIES",
 	}
 	ScanMode_value = map[string]int32{
-		"SCAN_MODE_ALL":     0,
-		"SCAN_MODE_CHANGES": 1,
-		"SCAN_MODE_PURGES":  2,
-		"SCAN_MODE_FORKS":   3,
+		"SCAN_MODE_ALL":      0,
+		"SCAN_MODE_CHANGES":  1,
+		"SCAN_MODE_PURGES":   2,
+		"SCAN_MODE_FORKS":    3,
+		"SCAN_MODE_POLICIES": 4,
 	}
 )
 
@@ -412,7 +417,9 @@ type ScanItem struct {
 	Version     uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	StepHash    []byte                 `protobuf:"bytes,3,opt,name=step_hash,json=stepHash,proto3" json:"step_hash,omitempty"`
 	// Replaces version and step_hash.
-	Tombstone     *Tombstone `protobuf:"bytes,4,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	Tombstone *Tombstone `protobuf:"bytes,4,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	// The envelope_key of a tenant's policy has the zero id.
+	Policy        *custody.Policy `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +478,13 @@ func (x *ScanItem) GetStepHash() []byte {
 func (x *ScanItem) GetTombstone() *Tombstone {
 	if x != nil {
 		return x.Tombstone
+	}
+	return nil
+}
+
+func (x *ScanItem) GetPolicy() *custody.Policy {
+	if x != nil {
+		return x.Policy
 	}
 	return nil
 }
@@ -589,7 +603,7 @@ var File_internal_domain_backupapi_backup_proto protoreflect.FileDescriptor
 
 const file_internal_domain_backupapi_backup_proto_rawDesc = "" +
 	"\n" +
-	"&internal/domain/backupapi/backup.proto\x12\x11serafin.backup.v1\x1a'internal/domain/envelope/envelope.proto\"\x9c\x01\n" +
+	"&internal/domain/backupapi/backup.proto\x12\x11serafin.backup.v1\x1a%internal/domain/custody/custody.proto\x1a'internal/domain/envelope/envelope.proto\"\x9c\x01\n" +
 	"\x06Record\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x123\n" +
 	"\x05steps\x18\x02 \x03(\v2\x1d.serafin.backup.v1.RecordStepR\x05steps\x12:\n" +
@@ -613,24 +627,26 @@ const file_internal_domain_backupapi_backup_proto_rawDesc = "" +
 	"\n" +
 	"next_start\x18\x02 \x01(\fR\tnextStart\x121\n" +
 	"\x06cursor\x18\x03 \x01(\v2\x19.serafin.backup.v1.CursorR\x06cursor\x12$\n" +
-	"\x0eis_cursor_void\x18\x04 \x01(\bR\fisCursorVoid\"\xa0\x01\n" +
+	"\x0eis_cursor_void\x18\x04 \x01(\bR\fisCursorVoid\"\xd4\x01\n" +
 	"\bScanItem\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x1b\n" +
 	"\tstep_hash\x18\x03 \x01(\fR\bstepHash\x12:\n" +
-	"\ttombstone\x18\x04 \x01(\v2\x1c.serafin.backup.v1.TombstoneR\ttombstone\"=\n" +
+	"\ttombstone\x18\x04 \x01(\v2\x1c.serafin.backup.v1.TombstoneR\ttombstone\x122\n" +
+	"\x06policy\x18\x05 \x01(\v2\x1a.serafin.custody.v1.PolicyR\x06policy\"=\n" +
 	"\x06Cursor\x123\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1d.serafin.backup.v1.SiteCursorR\x05sites\"d\n" +
 	"\n" +
 	"SiteCursor\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12!\n" +
-	"\fbootstrap_id\x18\x03 \x01(\x06R\vbootstrapId*_\n" +
+	"\fbootstrap_id\x18\x03 \x01(\x06R\vbootstrapId*w\n" +
 	"\bScanMode\x12\x11\n" +
 	"\rSCAN_MODE_ALL\x10\x00\x12\x15\n" +
 	"\x11SCAN_MODE_CHANGES\x10\x01\x12\x14\n" +
 	"\x10SCAN_MODE_PURGES\x10\x02\x12\x13\n" +
-	"\x0fSCAN_MODE_FORKS\x10\x03B1Z/serafin.example/store/internal/domain/backupapib\x06proto3"
+	"\x0fSCAN_MODE_FORKS\x10\x03\x12\x16\n" +
+	"\x12SCAN_MODE_POLICIES\x10\x04B1Z/serafin.example/store/internal/domain/backupapib\x06proto3"
 
 var (
 	file_internal_domain_backupapi_backup_proto_rawDescOnce sync.Once
@@ -647,32 +663,34 @@ func file_internal_domain_backupapi_backup_proto_rawDescGZIP() []byte {
 var file_internal_domain_backupapi_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_domain_backupapi_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_domain_backupapi_backup_proto_goTypes = []any{
-	(ScanMode)(0),         // 0: serafin.backup.v1.ScanMode
-	(*Record)(nil),        // 1: serafin.backup.v1.Record
-	(*RecordStep)(nil),    // 2: serafin.backup.v1.RecordStep
-	(*Tombstone)(nil),     // 3: serafin.backup.v1.Tombstone
-	(*ScanRequest)(nil),   // 4: serafin.backup.v1.ScanRequest
-	(*ScanPage)(nil),      // 5: serafin.backup.v1.ScanPage
-	(*ScanItem)(nil),      // 6: serafin.backup.v1.ScanItem
-	(*Cursor)(nil),        // 7: serafin.backup.v1.Cursor
-	(*SiteCursor)(nil),    // 8: serafin.backup.v1.SiteCursor
-	(*envelope.Step)(nil), // 9: serafin.envelope.v1.Step
+	(ScanMode)(0),          // 0: serafin.backup.v1.ScanMode
+	(*Record)(nil),         // 1: serafin.backup.v1.Record
+	(*RecordStep)(nil),     // 2: serafin.backup.v1.RecordStep
+	(*Tombstone)(nil),      // 3: serafin.backup.v1.Tombstone
+	(*ScanRequest)(nil),    // 4: serafin.backup.v1.ScanRequest
+	(*ScanPage)(nil),       // 5: serafin.backup.v1.ScanPage
+	(*ScanItem)(nil),       // 6: serafin.backup.v1.ScanItem
+	(*Cursor)(nil),         // 7: serafin.backup.v1.Cursor
+	(*SiteCursor)(nil),     // 8: serafin.backup.v1.SiteCursor
+	(*envelope.Step)(nil),  // 9: serafin.envelope.v1.Step
+	(*custody.Policy)(nil), // 10: serafin.custody.v1.Policy
 }
 var file_internal_domain_backupapi_backup_proto_depIdxs = []int32{
-	2, // 0: serafin.backup.v1.Record.steps:type_name -> serafin.backup.v1.RecordStep
-	3, // 1: serafin.backup.v1.Record.tombstone:type_name -> serafin.backup.v1.Tombstone
-	9, // 2: serafin.backup.v1.RecordStep.step:type_name -> serafin.envelope.v1.Step
-	0, // 3: serafin.backup.v1.ScanRequest.mode:type_name -> serafin.backup.v1.ScanMode
-	7, // 4: serafin.backup.v1.ScanRequest.cursor:type_name -> serafin.backup.v1.Cursor
-	6, // 5: serafin.backup.v1.ScanPage.items:type_name -> serafin.backup.v1.ScanItem
-	7, // 6: serafin.backup.v1.ScanPage.cursor:type_name -> serafin.backup.v1.Cursor
-	3, // 7: serafin.backup.v1.ScanItem.tombstone:type_name -> serafin.backup.v1.Tombstone
-	8, // 8: serafin.backup.v1.Cursor.sites:type_name -> serafin.backup.v1.SiteCursor
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: serafin.backup.v1.Record.steps:type_name -> serafin.backup.v1.RecordStep
+	3,  // 1: serafin.backup.v1.Record.tombstone:type_name -> serafin.backup.v1.Tombstone
+	9,  // 2: serafin.backup.v1.RecordStep.step:type_name -> serafin.envelope.v1.Step
+	0,  // 3: serafin.backup.v1.ScanRequest.mode:type_name -> serafin.backup.v1.ScanMode
+	7,  // 4: serafin.backup.v1.ScanRequest.cursor:type_name -> serafin.backup.v1.Cursor
+	6,  // 5: serafin.backup.v1.ScanPage.items:type_name -> serafin.backup.v1.ScanItem
+	7,  // 6: serafin.backup.v1.ScanPage.cursor:type_name -> serafin.backup.v1.Cursor
+	3,  // 7: serafin.backup.v1.ScanItem.tombstone:type_name -> serafin.backup.v1.Tombstone
+	10, // 8: serafin.backup.v1.ScanItem.policy:type_name -> serafin.custody.v1.Policy
+	8,  // 9: serafin.backup.v1.Cursor.sites:type_name -> serafin.backup.v1.SiteCursor
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_domain_backupapi_backup_proto_init() }

@@ -37,10 +37,10 @@ func (r *Record) GetChain() []*envelope.Step {
 // GetLastStep requires a record that has steps.
 func (r *Record) GetLastStep() *envelope.Step { return r.Steps[len(r.Steps)-1].Step }
 
-// IsOpen reports whether the envelope can get further steps. It requires a record that has steps.
+// IsOpen reports whether parties can add steps, which is never so in the audit log. It requires a record that has steps.
 func (r *Record) IsOpen() bool {
 	status := r.GetLastStep().Status
-	return status == envelope.Status_STATUS_SENT || status == envelope.Status_STATUS_AWAITING_SEAL
+	return (status == envelope.Status_STATUS_SENT || status == envelope.Status_STATUS_AWAITING_SEAL) && r.GetKey().GetTenant() != ids.AuditTenant
 }
 
 // HasStep reports whether the chain contains the step with version and hash.

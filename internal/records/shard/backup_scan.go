@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -32,6 +33,8 @@ func (e mergeOperation) evaluateScan(request *backupapi.ScanRequest) {
 	}
 	cursor, afterPositions := advanceBackupCursor(evaluator.protocol, evaluator.peer.confirmedPosition, request)
 	page := &backupapi.ScanPage{Cursor: cursor}
+	var positions [2]uint64
+	copy(positions[:], afterPositions)
 	switch {
 	case request.Mode == backupapi.ScanMode_SCAN_MODE_ALL:
 		page.Items, page.NextStart = scanLastSteps(m.storage, request.Start, min(int(cmp.Or(request.Limit, MaxPageLength)), MaxPageLength))
@@ -41,9 +44,9 @@ func (e mergeOperation) evaluateScan(request *backupapi.ScanRequest) {
 		}
 	case request.Mode == backupapi.ScanMode_SCAN_MODE_CHANGES && afterPositions == nil:
 		page = &backupapi.ScanPage{IsCursorVoid: true}
+	case request.Mode == backupapi.ScanMode_SCAN_MODE_POLICIES:
+		page.Items, page.NextStart = scanPolicies(m.storage, request.Start, positions)
 	default:
-		var positions [2]uint64
-		copy(positions[:], afterPositions)
 		page.Items, page.NextStart = scanChanges(m.storage, request.Start, positions, request.Mode == backupapi.ScanMode_SCAN_MODE_PURGES)
 	}
 	e.answerNow(&MergeResult{ScanPage: page})
@@ -102,4 +105,28 @@ func scanChanges(storage Reader, start []byte, afterPositions [2]uint64, isPurge
 		}
 	}
 	return items, next[1:]
+}
+
+// scanPolicies reads the policies that have changed after afterPositions. start and nextStart are a site and the last position read from its log.
+func scanPolicies(storage Reader, start []byte, afterPositions [2]uint64) (items []*backupapi.ScanItem, nextStart []byte) {
+	site := ids.SiteA
+	if len(start) == 1+8 && ids.Site(start[0]) <= ids.SiteB {
+		site = ids.Site(start[0])
+		afterPositions[site] = binary.BigEndian.Uint64(start[1:])
+	}
+	for ; site <= ids.SiteB; site++ {
+		for position, subject := range ScanCustodyChanges(storage, site, afterPositions[site]) {
+			if items = append(items, &backupapi.ScanItem{EnvelopeKey: subject[:]}); len(items) == MaxPageLength {
+				nextStart = binary.BigEndian.AppendUint64([]byte{byte(site)}, position)
+				break
+			}
+		}
+		if nextStart != nil {
+			break
+		}
+	}
+	for _, item := range items {
+		item.Policy = ReadCustody(storage, ids.EnvelopeKey(item.EnvelopeKey))
+	}
+	return items, nextStart
 }

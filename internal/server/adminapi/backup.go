@@ -17,14 +17,18 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/domain/backupapi"
+	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/internal/domain/storeapi"
+	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/server/api"
 	"serafin.example/store/internal/store/coordinator"
+	"serafin.example/store/internal/store/tenants"
 )
 
 // BackupServer serves the endpoints of package backupapi on one node.
 type BackupServer struct {
 	Store             *coordinator.Coordinator
+	Tenants           *tenants.Service
 	Pacer             *BackupPacer
 	DescribeCluster   func() backupapi.Cluster
 	GetClusterVersion func() clusterversion.Version
@@ -49,6 +53,7 @@ func (s *BackupServer) GetRoutes() []api.Route {
 	return []api.Route{
 		newRoute(backupapi.ClusterPath, s.describeCluster, nil, api.Policy{}),
 		newRoute(backupapi.CompletionPath, nil, s.recordCompletion, newBulkAudit("backup")),
+		newRoute(backupapi.PoliciesPath+"{key}", nil, bindEnvelopeKey(s.restorePolicy), newBulkAudit("restore")),
 		newRoute(backupapi.ShardsPath+"{shard}", s.Pacer.paceRead(s.scanShard), nil, api.Policy{}),
 		newRoute(backupapi.EnvelopesPath+"{key}", s.Pacer.paceRead(bindEnvelopeKey(s.readRecord)), bindEnvelopeKey(s.restoreRecord), newBulkAudit("restore")),
 		newRoute(backupapi.EnvelopesPath+"{key}"+backupapi.FileSuffix, s.Pacer.paceRead(bindEnvelopeKey(s.downloadFile)), bindEnvelopeKey(s.uploadFile), newBulkAudit("restore")),
@@ -144,18 +149,11 @@ func (s *BackupServer) readRecord(writer http.ResponseWriter, request *http.Requ
 }
 
 func (s *BackupServer) restoreRecord(writer http.ResponseWriter, request *http.Request, key ids.EnvelopeKey) error {
-	if err := checkContentLength(request, backupapi.MaxRecordSize); err != nil {
-		return err
-	}
-	encoded, err := io.ReadAll(request.Body)
-	if err != nil {
-		return err
-	}
 	record := &backupapi.Record{}
-	if err = proto.Unmarshal(encoded, record); err == nil {
-		err = record.Verify(key, s.DescribeCluster().SealKeys)
+	if err := readMessage(request, backupapi.MaxRecordSize, record); err != nil {
+		return err
 	}
-	if err != nil {
+	if err := record.Verify(key, s.DescribeCluster().SealKeys); err != nil {
 		return problem.Errorf(problem.InvalidRequest, "the record of envelope %s is invalid: %v", key.GetID(), err)
 	}
 	watchdog.ReportProgress(request.Context())
@@ -164,6 +162,32 @@ func (s *BackupServer) restoreRecord(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	return api.WriteJSON(writer, backupapi.Comparison{Relation: relation})
+}
+
+func (s *BackupServer) restorePolicy(_ http.ResponseWriter, request *http.Request, subject ids.EnvelopeKey) (err error) {
+	const maxPolicySize = 1 << 20
+	policy := &custody.Policy{}
+	switch err = readMessage(request, maxPolicySize, policy); {
+	case err != nil:
+	case !policy.IsValid():
+		err = problem.Errorf(problem.InvalidRequest, "the policy is malformed")
+	case shard.IsTenantSubject(subject):
+		_, err = s.Tenants.JoinTenantPolicy(request.Context(), subject.GetTenant(), policy)
+	default:
+		err = s.Store.RestoreHolds(request.Context(), subject, policy)
+	}
+	return err
+}
+
+func readMessage(request *http.Request, maxLength int64, message proto.Message) error {
+	if err := checkContentLength(request, maxLength); err != nil {
+		return err
+	}
+	encoded, err := io.ReadAll(request.Body)
+	if err == nil && proto.Unmarshal(encoded, message) != nil {
+		return problem.Errorf(problem.InvalidRequest, "the body is not an encoded %s", proto.MessageName(message))
+	}
+	return err
 }
 
 func checkContentLength(request *http.Request, maxLength int64) error {

@@ -8,7 +8,7 @@ import (
 
 func (n *node) getBackupRoutes() []api.Route {
 	server := &adminapi.BackupServer{
-		Store: n.coordinator.Load(), Pacer: adminapi.NewBackupPacer(n.background),
+		Store: n.coordinator.Load(), Tenants: n.tenants, Pacer: adminapi.NewBackupPacer(n.background),
 		GetClusterVersion: n.process.ClusterVersion.GetActive, RecordBackupTime: n.siteMap.RecordBackupTime,
 		DescribeCluster: func() backupapi.Cluster {
 			return backupapi.Cluster{

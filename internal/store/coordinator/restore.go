@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/domain/backupapi"
+	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/records/shard"
 )
@@ -35,6 +37,12 @@ func (s *EnvelopeService) RestoreEnvelope(ctx context.Context, record *backupapi
 		}
 	}
 	return "", problem.Unavailablef(problem.ReasonOutcomeUnknown, "site %s does not show the restored steps of envelope %s yet", s.site, record.GetKey().GetID())
+}
+
+// RestoreHolds joins a valid policy with that of an envelope, which may be unknown.
+func (s *EnvelopeService) RestoreHolds(ctx context.Context, key ids.EnvelopeKey, policy *custody.Policy) error {
+	_, err := s.submitOperation(ctx, s.getShard(key), newMergeOperation(key, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_JOIN_CUSTODY, Custody: policy}))
+	return err
 }
 
 func (s *EnvelopeService) compareRecord(ctx context.Context, record *backupapi.Record) (backupapi.Relation, error) {

@@ -1,0 +1,199 @@
+// Package clusterapi calls the endpoints of package backupapi, on any node that answers.
+package clusterapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/commanddeadline"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/cli/clusterclient"
+	"serafin.example/store/internal/cli/clusterfile"
+)
+
+const (
+	// progressTimeout exceeds a node's own timeout plus the delay by which it paces a backup.
+	progressTimeout                = 10 * time.Second
+	minRetryDelay, maxRetryDelay   = 50 * time.Millisecond, time.Second
+	minNodePenalty, maxNodePenalty = time.Second, time.Minute
+	// nodePenaltyFactor bounds the share of time that is spent on a node that does not answer.
+	nodePenaltyFactor = 6
+	// commandLifetime is generous, because every request can be repeated at any time.
+	commandLifetime        = time.Hour
+	maxProblemSize         = 64 << 10
+	maxIdleConnectionCount = 256
+	socketBufferSize       = 64 << 10
+)
+
+var errNoLiveNode = errors.New("no node answers")
+
+type node struct {
+	url string
+	// retryTime is the clock.ReadClock value before which the node is skipped, and failure is the reason.
+	retryTime atomic.Int64
+	failure   atomic.Pointer[error]
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	transport    http.RoundTripper
+	token        string
+	retryTimeout time.Duration
+	// sites is indexed by ids.Site.
+	sites        [2][]*node
+	requestCount atomic.Uint32
+}
+
+// NewClient sends cluster.OperatorToken, and repeats a failed request for retryTimeout.
+func NewClient(cluster *clusterfile.File, retryTimeout time.Duration) (*Client, error) {
+	options, err := clusterclient.NewOptions(cluster)
+	if err != nil {
+		return nil, err
+	}
+	transport := options.Transport.(*http.Transport)
+	transport.MaxIdleConnsPerHost, transport.ReadBufferSize, transport.DisableCompression = maxIdleConnectionCount, socketBufferSize, true
+	c := &Client{transport: transport, token: cluster.OperatorToken, retryTimeout: retryTimeout}
+	for site := range c.sites {
+		for _, url := range cluster.GetURLs(ids.Site(site).String()) {
+			c.sites[site] = append(c.sites[site], &node{url: strings.TrimSuffix(url, "/")})
+		}
+	}
+	return c, nil
+}
+
+// Close ends the idle connections.
+func (c *Client) Close() { c.transport.(*http.Transport).CloseIdleConnections() }
+
+type request struct {
+	path string
+	// body makes the request a PUT.
+	body *io.SectionReader
+	// site is tried first, and with isPinned alone.
+	site     ids.Site
+	isPinned bool
+	// maxRetryTime, unless 0, shortens the client's retry timeout.
+	maxRetryTime time.Duration
+}
+
+// GetReason returns the reason of the 503 that err wraps, or "".
+func GetReason(err error) problem.Reason {
+	if failure, isProblem := errors.AsType[*problem.Error](err); isProblem {
+		return failure.Reason
+	}
+	return ""
+}
+
+// IsEnvelopeUnavailable reports whether err is a 503 that concerns one envelope, and can last until an operator acts.
+func IsEnvelopeUnavailable(err error) bool {
+	return slices.Contains([]problem.Reason{problem.ReasonForked, problem.ReasonHomeUnreachable, problem.ReasonOriginDestroyed, problem.ReasonFileUnavailable}, GetReason(err))
+}
+
+// IsRefusal reports whether a node has answered with an error that a repeat does not end.
+func IsRefusal(err error) bool {
+	failure, isProblem := errors.AsType[*problem.Error](err)
+	return isProblem && failure.Code != problem.Unavailable && failure.Code != problem.Overloaded
+}
+
+// sendRequest repeats the request until readBody succeeds on a response.
+func (c *Client) sendRequest(ctx context.Context, r request, readBody func(io.ReadCloser) error) error {
+	timeout := c.retryTimeout
+	if r.maxRetryTime != 0 {
+		timeout = min(timeout, r.maxRetryTime)
+	}
+	for deadline, delay := time.Now().Add(timeout), minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		err := c.sendToSite(ctx, r.site, r, readBody)
+		if err != nil && !r.isPinned && !IsRefusal(err) && !problem.HasCode(err, problem.Overloaded) {
+			if peerErr := c.sendToSite(ctx, r.site.GetPeer(), r, readBody); !errors.Is(peerErr, errNoLiveNode) {
+				err = peerErr
+			}
+		}
+		if err == nil || IsRefusal(err) || IsEnvelopeUnavailable(err) || r.isPinned && errors.Is(err, errNoLiveNode) || !time.Now().Before(deadline) {
+			return err
+		}
+		if err := clock.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+}
+
+// sendToSite returns the outcome at the first node that answers.
+func (c *Client) sendToSite(ctx context.Context, site ids.Site, r request, readBody func(io.ReadCloser) error) error {
+	nodes, firstIndex, lastFailure := c.sites[site], int(c.requestCount.Add(1)), errors.New("the cluster file lists none")
+	for offset := range nodes {
+		target, startTime := nodes[(firstIndex+offset)%len(nodes)], clock.ReadClock()
+		if startTime >= time.Duration(target.retryTime.Load()) || target.failure.Load() == nil {
+			body, err := c.sendToNode(ctx, target.url, r)
+			if err == nil {
+				err = readBody(body)
+			}
+			if _, isAnswer := errors.AsType[*problem.Error](err); isAnswer || err == nil || ctx.Err() != nil {
+				return err
+			}
+			target.failure.Store(&err)
+			target.retryTime.Store(int64(clock.ReadClock() + min(max(nodePenaltyFactor*(clock.ReadClock()-startTime), minNodePenalty), maxNodePenalty)))
+		}
+		lastFailure = *target.failure.Load()
+	}
+	return fmt.Errorf("%w at site %s: %w", errNoLiveNode, site, lastFailure)
+}
+
+// watchedBody restarts the timeout of ctx whenever bytes move.
+type watchedBody struct {
+	io.ReadCloser
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (b watchedBody) Read(buffer []byte) (int, error) {
+	watchdog.ReportProgress(b.ctx)
+	return b.ReadCloser.Read(buffer)
+}
+
+func (b watchedBody) Close() error {
+	defer b.cancel()
+	return b.ReadCloser.Close()
+}
+
+func (c *Client) sendToNode(ctx context.Context, baseURL string, r request) (_ io.ReadCloser, err error) {
+	ctx, cancel := watchdog.WithTimeout(ctx, progressTimeout)
+	defer func() {
+		if err != nil {
+			cancel()
+		}
+	}()
+	outgoing, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+r.path, nil)
+	if err != nil {
+		return nil, err
+	}
+	outgoing.Header.Set("Authorization", "Bearer "+c.token)
+	if r.body != nil {
+		outgoing.Header.Set(commanddeadline.HeaderName, time.Now().Add(commandLifetime).UTC().Format(time.RFC3339))
+		if outgoing.Method, outgoing.ContentLength = http.MethodPut, r.body.Size(); r.body.Size() > 0 {
+			outgoing.Body = watchedBody{io.NopCloser(io.NewSectionReader(r.body, 0, r.body.Size())), ctx, func() {}}
+		}
+	}
+	response, err := c.transport.RoundTrip(outgoing)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", baseURL, err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return watchedBody{response.Body, ctx, cancel}, nil
+	}
+	defer response.Body.Close()
+	failure := &problem.Error{}
+	if json.NewDecoder(io.LimitReader(response.Body, maxProblemSize)).Decode(failure) != nil || failure.Code == "" {
+		return nil, fmt.Errorf("%s answered %s", baseURL, response.Status)
+	}
+	return nil, failure
+}

@@ -1,0 +1,181 @@
+package clusterapi
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/backupapi"
+	"serafin.example/store/internal/domain/custody"
+	"serafin.example/store/internal/domain/storeapi"
+)
+
+// siteRetryTime bounds the repeats of a request to one site. It outlasts an election.
+const siteRetryTime = 3 * time.Second
+
+func newBody(encoded []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded)))
+}
+
+// exchangeMessages takes a decode that may be nil.
+func (c *Client) exchangeMessages(ctx context.Context, r request, decode func([]byte) error) error {
+	return c.sendRequest(ctx, r, func(body io.ReadCloser) error {
+		defer body.Close()
+		encoded, err := io.ReadAll(io.LimitReader(body, backupapi.MaxRecordSize))
+		if err != nil || decode == nil {
+			return err
+		}
+		return decode(encoded)
+	})
+}
+
+func exchangeJSON[Response any](ctx context.Context, c *Client, r request) (response Response, err error) {
+	err = c.exchangeMessages(ctx, r, func(encoded []byte) error { return json.Unmarshal(encoded, &response) })
+	return response, err
+}
+
+// DescribeCluster asks either site.
+func (c *Client) DescribeCluster(ctx context.Context) (backupapi.Cluster, error) {
+	cluster, err := exchangeJSON[backupapi.Cluster](ctx, c, request{path: backupapi.ClusterPath})
+	if problem.HasCode(err, problem.NotFound) || err == nil && (cluster.ID == "" || cluster.ShardCount <= 0) {
+		return cluster, problem.Errorf(problem.InvalidRequest, "the nodes do not serve %s; upgrade them first", backupapi.ClusterPath)
+	}
+	return cluster, err
+}
+
+// GetStatus asks only site.
+func (c *Client) GetStatus(ctx context.Context, site ids.Site) (storeapi.Status, error) {
+	return exchangeJSON[storeapi.Status](ctx, c, request{path: "/v1/status", site: site, isPinned: true, maxRetryTime: siteRetryTime})
+}
+
+// RecordCompletion tells only site.
+func (c *Client) RecordCompletion(ctx context.Context, site ids.Site, startTime time.Time) error {
+	encoded, err := json.Marshal(backupapi.Completion{StartTime: startTime})
+	if err != nil {
+		return err
+	}
+	return c.exchangeMessages(ctx, request{path: backupapi.CompletionPath, body: newBody(encoded), site: site, isPinned: true, maxRetryTime: siteRetryTime}, nil)
+}
+
+// ScanShard calls visitItem for each item of all pages at site. It returns the cursor that follows the scan, or nil if the
+// site cannot list the changes after cursor.
+func (c *Client) ScanShard(ctx context.Context, site ids.Site, shard ids.Shard, mode backupapi.ScanMode, cursor *backupapi.Cursor,
+	visitItem func(ids.EnvelopeKey, *backupapi.ScanItem) error,
+) (next *backupapi.Cursor, _ error) {
+	for scan := (&backupapi.ScanRequest{Mode: mode, Cursor: cursor}); ; {
+		page, err := c.readScanPage(ctx, site, shard, scan)
+		if err != nil || page.IsCursorVoid {
+			return nil, err
+		}
+		if next == nil {
+			next = page.Cursor
+		}
+		for _, item := range page.Items {
+			key, err := backupapi.DecodeKey(item.EnvelopeKey)
+			if err == nil {
+				err = visitItem(key, item)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		if scan.Start = page.NextStart; len(scan.Start) == 0 {
+			return next, nil
+		}
+	}
+}
+
+func (c *Client) readScanPage(ctx context.Context, site ids.Site, shard ids.Shard, scan *backupapi.ScanRequest) (page *backupapi.ScanPage, _ error) {
+	encoded, err := scan.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	r := request{path: fmt.Sprintf("%s%d?%s=%s", backupapi.ShardsPath, shard, backupapi.ScanParameter, base64.RawURLEncoding.EncodeToString(encoded)), site: site, isPinned: true}
+	if len(scan.Start) == 0 {
+		r.maxRetryTime = siteRetryTime
+	}
+	err = c.exchangeMessages(ctx, r, func(encoded []byte) error {
+		page = &backupapi.ScanPage{}
+		if page.UnmarshalVT(encoded) != nil || page.Cursor == nil && !page.IsCursorVoid {
+			return errors.New("the response is not a page of a scan")
+		}
+		return nil
+	})
+	return page, err
+}
+
+func getEnvelopePath(key ids.EnvelopeKey) string {
+	return backupapi.EnvelopesPath + backupapi.FormatKey(key)
+}
+
+func getFilePath(key ids.EnvelopeKey, hash ids.Hash) string {
+	return getEnvelopePath(key) + backupapi.FileSuffix + "?" + backupapi.HashParameter + "=" + hash.String()
+}
+
+// ReadRecord returns nil for an unknown envelope. The record is fresh, but not verified.
+func (c *Client) ReadRecord(ctx context.Context, site ids.Site, key ids.EnvelopeKey) (record *backupapi.Record, _ error) {
+	err := c.exchangeMessages(ctx, request{path: getEnvelopePath(key), site: site}, func(encoded []byte) error {
+		record = &backupapi.Record{}
+		if record.UnmarshalVT(encoded) != nil || !bytes.Equal(record.EnvelopeKey, key[:]) || len(record.Steps) == 0 && record.Tombstone == nil {
+			return errors.New("the response is not the record of the envelope")
+		}
+		return nil
+	})
+	if problem.HasCode(err, problem.NotFound) {
+		return nil, nil
+	}
+	return record, err
+}
+
+// ErrDownloadInterrupted is wrapped by the errors of the result of OpenFile.
+var ErrDownloadInterrupted = errors.New("the download was interrupted")
+
+type download struct{ io.ReadCloser }
+
+func (d download) Read(buffer []byte) (int, error) {
+	length, err := d.ReadCloser.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: %w", ErrDownloadInterrupted, err)
+	}
+	return length, err
+}
+
+// OpenFile downloads a file of an envelope. The caller verifies the bytes.
+func (c *Client) OpenFile(ctx context.Context, site ids.Site, key ids.EnvelopeKey, hash ids.Hash) (content io.ReadCloser, err error) {
+	err = c.sendRequest(ctx, request{path: getFilePath(key, hash), site: site}, func(body io.ReadCloser) error {
+		content = download{body}
+		return nil
+	})
+	return content, err
+}
+
+// UploadFile stores a file of an envelope at both sites.
+func (c *Client) UploadFile(ctx context.Context, key ids.EnvelopeKey, hash ids.Hash, content *io.SectionReader) error {
+	return c.exchangeMessages(ctx, request{path: getFilePath(key, hash), body: content, site: key.GetOrigin()}, nil)
+}
+
+// RestoreRecord never returns backupapi.Missing. It prefers the origin, which is the home of a restored envelope.
+func (c *Client) RestoreRecord(ctx context.Context, record *backupapi.Record) (backupapi.Relation, error) {
+	encoded, err := record.MarshalVT()
+	if err != nil {
+		return "", err
+	}
+	comparison, err := exchangeJSON[backupapi.Comparison](ctx, c, request{path: getEnvelopePath(record.GetKey()), body: newBody(encoded), site: record.GetKey().GetOrigin()})
+	return comparison.Relation, err
+}
+
+// RestorePolicy joins policy with that of an envelope or a tenant.
+func (c *Client) RestorePolicy(ctx context.Context, subject ids.EnvelopeKey, policy *custody.Policy) error {
+	encoded, err := policy.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return c.exchangeMessages(ctx, request{path: backupapi.PoliciesPath + backupapi.FormatKey(subject), body: newBody(encoded), site: subject.GetOrigin()}, nil)
+}

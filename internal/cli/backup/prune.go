@@ -1,0 +1,186 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/syncutil"
+	"serafin.example/store/internal/cli/backup/repository"
+)
+
+const (
+	// DefaultPurgeRetention is how long the bundles of a purged envelope stay.
+	DefaultPurgeRetention = 14 * 24 * time.Hour
+	// maxDeletionCount bounds the time for which a prune holds its lock.
+	maxDeletionCount = 1024
+)
+
+// pruner finds its candidates without a lock, and deletes them in batches under the exclusive one.
+type pruner struct {
+	*catalog
+	mutex     syncutil.ChannelMutex
+	deletions []func(context.Context) error
+}
+
+// PruneRepository deletes the bundles and holds of the envelopes that were purged at least retention ago, if the cluster
+// still reports them purged, and then the shared files that no bundle needs.
+func (s Session) PruneRepository(ctx context.Context, retention time.Duration) (Report, error) {
+	progress := s.startProgress("Pruning")
+	c, err := s.readCatalog(ctx, progress)
+	if err == nil {
+		err = (&pruner{catalog: c}).runPrune(ctx, retention)
+	} else if errors.Is(err, errEmptyRepository) {
+		err = nil
+	}
+	return progress.finishReport(err)
+}
+
+func (p *pruner) runPrune(ctx context.Context, retention time.Duration) error {
+	cluster, err := p.Cluster.DescribeCluster(ctx)
+	if err == nil {
+		err = checkSource(p.source, cluster)
+	}
+	if err == nil {
+		_, err = p.visitEntries(ctx, "Pruning envelopes", Selection{}, func(ctx context.Context, entry repository.Entry) error {
+			return p.pruneEntry(ctx, entry, cluster.Time.Add(-retention))
+		})
+	}
+	for _, step := range []func(context.Context) error{p.runDeletions, p.pruneHolds, p.pruneRoots, p.runDeletions} {
+		if err == nil {
+			err = step(ctx)
+		}
+	}
+	return err
+}
+
+func (p *pruner) pruneEntry(ctx context.Context, entry repository.Entry, maxPurgeTime time.Time) error {
+	if !entry.HasTombstone || len(entry.Bundles) == 0 {
+		return nil
+	}
+	switch isDue, err := p.isPruneDue(ctx, entry, maxPurgeTime); {
+	case isFatal(ctx, err):
+		return err
+	case err != nil:
+		p.reportEnvelope(entry.Key, fmt.Errorf("not pruned: %w", err))
+		return nil
+	case !isDue:
+		p.countOutcome(OutcomeRetained)
+		return nil
+	}
+	return p.queueDeletion(ctx, func(ctx context.Context) error {
+		for _, name := range entry.Bundles {
+			if err := p.Repository.DeleteBundle(ctx, entry, name); err != nil {
+				return err
+			}
+		}
+		p.countOutcome(OutcomePruned)
+		return nil
+	})
+}
+
+func (p *pruner) isPruneDue(ctx context.Context, entry repository.Entry, maxPurgeTime time.Time) (bool, error) {
+	stored, err := p.Repository.ReadTombstone(ctx, entry)
+	if err != nil || getPurgeTime(stored).After(maxPurgeTime) {
+		return false, err
+	}
+	live, err := p.Cluster.ReadRecord(ctx, entry.Key.GetOrigin(), entry.Key)
+	if err == nil && live.GetTombstone() == nil {
+		err = errors.New("the cluster does not report it purged")
+	}
+	return err == nil, err
+}
+
+// pruneHolds deletes the policies of the envelopes of which only the tombstone remains.
+func (p *pruner) pruneHolds(ctx context.Context) error {
+	p.setStage("Pruning holds")
+	return visitConcurrently(ctx, p.Concurrency, p.Repository.ListPolicySubjects(ctx, nil), func(ctx context.Context, subject ids.EnvelopeKey) error {
+		entry, err := p.Repository.ReadEntry(ctx, p.source, subject)
+		if err != nil || !entry.HasTombstone || len(entry.Bundles) > 0 {
+			return err
+		}
+		return p.Repository.DeletePolicy(ctx, subject)
+	})
+}
+
+func (p *pruner) pruneRoots(ctx context.Context) error {
+	p.setStage("Pruning shared files")
+	return visitConcurrently(ctx, p.Concurrency, p.Repository.ListRoots(ctx), func(ctx context.Context, root ids.FileKey) error {
+		hasStaleReference := false
+		isNeeded, err := p.isRootNeeded(ctx, root, func(ids.EnvelopeKey) error {
+			hasStaleReference = true
+			return nil
+		})
+		if err != nil || isNeeded && !hasStaleReference {
+			return err
+		}
+		// A run may be between the reference and the bundle, so the lock's holder checks again.
+		return p.queueDeletion(ctx, func(ctx context.Context) error {
+			isNeeded, err := p.isRootNeeded(ctx, root, func(key ids.EnvelopeKey) error { return p.Repository.DeleteRootReference(ctx, root, key) })
+			if err != nil || isNeeded {
+				return err
+			}
+			p.countOutcome(OutcomeSharedFiles)
+			return p.Repository.DeleteRoot(ctx, root)
+		})
+	})
+}
+
+// isRootNeeded calls visitStale for each reference before the first whose envelope has a bundle that needs root, or a damaged one.
+func (p *pruner) isRootNeeded(ctx context.Context, root ids.FileKey, visitStale func(ids.EnvelopeKey) error) (bool, error) {
+	for key, err := range p.Repository.ListRootReferences(ctx, root) {
+		if err != nil {
+			return false, err
+		}
+		entry, err := p.Repository.ReadEntry(ctx, p.source, key)
+		if err != nil {
+			return false, err
+		}
+		for _, name := range entry.Bundles {
+			roots, err := p.Repository.ReadSharedRoots(ctx, entry, name)
+			if errors.Is(err, repository.ErrDamaged) || slices.ContainsFunc(roots, func(listed ids.FileInfo) bool { return listed.Key == root }) {
+				return true, nil
+			} else if err != nil {
+				return false, err
+			}
+		}
+		if err := visitStale(key); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+func (p *pruner) queueDeletion(ctx context.Context, deletion func(context.Context) error) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.deletions = append(p.deletions, deletion); len(p.deletions) < maxDeletionCount {
+		return nil
+	}
+	// The pause lets a waiting run take its lock.
+	return cmp.Or(p.runDeletions(ctx), clock.Sleep(ctx, 2*repository.LockPollInterval))
+}
+
+func (p *pruner) runDeletions(ctx context.Context) error {
+	if len(p.deletions) == 0 {
+		return nil
+	}
+	lock, err := p.Repository.LockExclusive(ctx, p.RetryTimeout)
+	if err != nil {
+		return err
+	}
+	var deletions errgroup.Group
+	deletions.SetLimit(p.Concurrency)
+	for _, deletion := range p.deletions {
+		deletions.Go(func() error { return deletion(ctx) })
+	}
+	p.deletions = nil
+	return cmp.Or(deletions.Wait(), lock.Release(ctx))
+}

@@ -1,0 +1,140 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"serafin.example/store/internal/base/clock"
+)
+
+// A process writes its lock and then lists the others, so of two concurrent processes at least one sees the other.
+const (
+	locksPrefix         = "locks/"
+	sharedLockPrefix    = locksPrefix + "shared-"
+	exclusiveLockPrefix = locksPrefix + "exclusive-"
+	// LockPollInterval is the period at which a waiting process lists the locks.
+	LockPollInterval = 250 * time.Millisecond
+	// releaseTimeout bounds the deletion of a lock after its command was interrupted.
+	releaseTimeout = 30 * time.Second
+)
+
+// Lock is an object that no timeout removes, because its holder may only be paused.
+type Lock struct {
+	repository *Repository
+	objectKey  string
+}
+
+// Release also works after ctx has ended.
+func (l *Lock) Release(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	defer cancel()
+	return l.repository.eraseObjects(ctx, l.objectKey)
+}
+
+func (r *Repository) putLock(ctx context.Context, prefix string) (*Lock, error) {
+	lock := &Lock{r, prefix + rand.Text()}
+	hostName, _ := os.Hostname() // The name is only a hint for the operator.
+	holder := fmt.Sprintf("process %d on host %q since %s", os.Getpid(), hostName, time.Now().UTC().Format(time.RFC3339))
+	if err := r.putBytes(ctx, lock.objectKey, []byte(holder)); err != nil {
+		return nil, cmp.Or(err, lock.Release(ctx))
+	}
+	return lock, nil
+}
+
+// describeLock omits the holder if the object is unreadable.
+func (r *Repository) describeLock(ctx context.Context, objectKey string) string {
+	description := fmt.Sprintf("%.100q", objectKey)
+	_ = r.readBytes(ctx, objectKey, func(holder []byte) error {
+		description += " of " + string(holder)
+		return nil
+	})
+	return description
+}
+
+// waitUntilUnlocked returns once no lock starts with prefix.
+func (r *Repository) waitUntilUnlocked(ctx context.Context, prefix string, deadline time.Time) error {
+	for {
+		other, err := r.findFirstKey(ctx, prefix, "")
+		if other == "" || err != nil {
+			return err
+		}
+		if !time.Now().Before(deadline) {
+			return r.newLockedError(ctx, other)
+		}
+		if err := clock.Sleep(ctx, LockPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Repository) newLockedError(ctx context.Context, objectKey string) error {
+	return fmt.Errorf("the repository has the lock %s; if that process has ended, run `serafin backup unlock`", r.describeLock(ctx, objectKey))
+}
+
+// IsExclusiveLockRequested reports whether the holders of shared locks must release them.
+func (r *Repository) IsExclusiveLockRequested(ctx context.Context) (bool, error) {
+	other, err := r.findFirstKey(ctx, exclusiveLockPrefix, "")
+	return other != "", err
+}
+
+// LockShared waits up to timeout for the end of an exclusive lock.
+func (r *Repository) LockShared(ctx context.Context, timeout time.Duration) (*Lock, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		lock, err := r.putLock(ctx, sharedLockPrefix)
+		if err != nil {
+			return nil, err
+		}
+		isRequested, err := r.IsExclusiveLockRequested(ctx)
+		if !isRequested && err == nil {
+			return lock, nil
+		}
+		if err := cmp.Or(err, lock.Release(ctx)); err != nil {
+			return nil, err
+		}
+		if err := r.waitUntilUnlocked(ctx, exclusiveLockPrefix, deadline); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// LockExclusive waits up to timeout for the end of the shared locks. It fails at once beside another exclusive lock.
+func (r *Repository) LockExclusive(ctx context.Context, timeout time.Duration) (*Lock, error) {
+	lock, err := r.putLock(ctx, exclusiveLockPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for other, listErr := range r.listKeys(ctx, exclusiveLockPrefix, "") {
+		if err = cmp.Or(err, listErr); err == nil && other != lock.objectKey {
+			err = r.newLockedError(ctx, other)
+		}
+	}
+	if err == nil {
+		err = r.waitUntilUnlocked(ctx, sharedLockPrefix, time.Now().Add(timeout))
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Release(ctx))
+	}
+	return lock, nil
+}
+
+// DeleteLocks returns a description of each lock that it has deleted.
+func (r *Repository) DeleteLocks(ctx context.Context) (descriptions []string, _ error) {
+	for objectKey, err := range r.listKeys(ctx, locksPrefix, "") {
+		if err == nil && (strings.HasPrefix(objectKey, sharedLockPrefix) || strings.HasPrefix(objectKey, exclusiveLockPrefix)) {
+			description := r.describeLock(ctx, objectKey)
+			if err = r.eraseObjects(ctx, objectKey); err == nil {
+				descriptions = append(descriptions, description)
+			}
+		}
+		if err != nil {
+			return descriptions, err
+		}
+	}
+	return descriptions, nil
+}

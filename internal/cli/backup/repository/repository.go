@@ -1,0 +1,194 @@
+// Package repository reads and writes the encrypted objects of a backup. docs/backup.md describes the layout.
+package repository
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"sync/atomic"
+
+	"filippo.io/age"
+
+	"serafin.example/store/internal/archive/objectstore"
+)
+
+const (
+	descriptorKey     = "repository.json"
+	formatName        = "serafin-backup"
+	formatVersion     = 1
+	maxDescriptorSize = 4 << 10
+)
+
+// ErrDamaged is wrapped by the error for an object that is missing, or has other bytes than were written.
+var ErrDamaged = errors.New("the repository is damaged")
+
+// ErrStore is wrapped by a failure of the object store, which says nothing about the object.
+var ErrStore = errors.New("cannot access the repository")
+
+func newDamageError(objectKey string, cause error) error {
+	return fmt.Errorf("%w: object %s: %w", ErrDamaged, objectKey, cause)
+}
+
+func wrapStoreError(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrStore, err)
+	}
+	return nil
+}
+
+// descriptor is the only object with content that is not encrypted.
+type descriptor struct {
+	Format  string `json:"format"`
+	Version int    `json:"version"`
+	ID      string `json:"repository_id"`
+	KeyID   string `json:"key_id"`
+}
+
+// Repository is safe for concurrent use.
+type Repository struct {
+	store objectstore.Store
+	key   *Key
+	id    string
+	// transferredBytes counts the ciphertext that was read and written.
+	transferredBytes atomic.Int64
+}
+
+// Create makes a repository in an empty store.
+func Create(ctx context.Context, store objectstore.Store, key *Key) error {
+	for object, err := range store.List(ctx, "", "") {
+		if err != nil {
+			return wrapStoreError(err)
+		}
+		return fmt.Errorf("the location is not empty: it has the object %.200q", object.Key)
+	}
+	encoded, err := json.Marshal(descriptor{Format: formatName, Version: formatVersion, ID: rand.Text(), KeyID: key.getID()})
+	if err != nil {
+		return err
+	}
+	return wrapStoreError(store.Put(ctx, descriptorKey, int64(len(encoded)), bytes.NewReader(encoded)))
+}
+
+// Open fails unless store holds a repository that was created with key.
+func Open(ctx context.Context, store objectstore.Store, key *Key) (*Repository, error) {
+	body, err := store.Get(ctx, descriptorKey, 0, objectstore.ToEnd)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil, fmt.Errorf("the location has no %s, so it is not a backup repository; `serafin backup init` creates one", descriptorKey)
+	} else if err != nil {
+		return nil, wrapStoreError(err)
+	}
+	defer body.Close()
+	encoded, err := io.ReadAll(io.LimitReader(body, maxDescriptorSize))
+	var found descriptor
+	switch {
+	case err != nil:
+		return nil, wrapStoreError(err)
+	case json.Unmarshal(encoded, &found) != nil || found.Format != formatName || found.ID == "":
+		return nil, newDamageError(descriptorKey, errors.New("it does not describe a backup repository"))
+	case found.Version != formatVersion:
+		return nil, fmt.Errorf("the repository has format version %d; this program reads version %d", found.Version, formatVersion)
+	case found.KeyID != key.getID():
+		return nil, errors.New("wrong key: the repository was created with another key file")
+	}
+	return &Repository{store: store, key: key, id: found.ID}, nil
+}
+
+// GetID returns the random id that Create has chosen.
+func (r *Repository) GetID() string { return r.id }
+
+// CountTransferredBytes returns the bytes that were read and written since Open.
+func (r *Repository) CountTransferredBytes() int64 { return r.transferredBytes.Load() }
+
+func (r *Repository) putObject(ctx context.Context, objectKey string, size int64, plaintext io.Reader) error {
+	ciphertext, err := age.EncryptReader(plaintext, r.key.identity.Recipient())
+	if err != nil {
+		return err
+	}
+	size = r.key.computeCiphertextSize(size)
+	if err = r.store.Put(ctx, objectKey, size, ciphertext); err == nil {
+		r.transferredBytes.Add(size)
+	}
+	return wrapStoreError(err)
+}
+
+func (r *Repository) putBytes(ctx context.Context, objectKey string, plaintext []byte) error {
+	return r.putObject(ctx, objectKey, int64(len(plaintext)), bytes.NewReader(plaintext))
+}
+
+// storeReader tells a failure of the store from damage that a later stage finds.
+type storeReader struct {
+	source    io.Reader
+	byteCount *atomic.Int64
+	failure   error
+}
+
+func (s *storeReader) Read(buffer []byte) (int, error) {
+	length, err := s.source.Read(buffer)
+	if s.byteCount.Add(int64(length)); err != nil && !errors.Is(err, io.EOF) {
+		s.failure = err
+	}
+	return length, err
+}
+
+// readObject passes the plaintext to decode, whose error counts as damage. That of a missing object also wraps objectstore.ErrNotFound.
+func (r *Repository) readObject(ctx context.Context, objectKey string, decode func(io.Reader) error) error {
+	body, err := r.store.Get(ctx, objectKey, 0, objectstore.ToEnd)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return newDamageError(objectKey, objectstore.ErrNotFound)
+	} else if err != nil {
+		return wrapStoreError(err)
+	}
+	defer body.Close()
+	ciphertext := &storeReader{source: body, byteCount: &r.transferredBytes}
+	plaintext, err := age.Decrypt(ciphertext, r.key.identity)
+	if err == nil {
+		err = decode(plaintext)
+	}
+	switch {
+	case ciphertext.failure != nil:
+		return wrapStoreError(ciphertext.failure)
+	case err == nil || errors.Is(err, errSpool):
+		return err
+	}
+	return newDamageError(objectKey, err)
+}
+
+func (r *Repository) readBytes(ctx context.Context, objectKey string, decode func([]byte) error) error {
+	return r.readObject(ctx, objectKey, func(plaintext io.Reader) error {
+		encoded, err := io.ReadAll(plaintext)
+		if err != nil {
+			return err
+		}
+		return decode(encoded)
+	})
+}
+
+// listKeys ends after an error.
+func (r *Repository) listKeys(ctx context.Context, prefix, startAfter string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for object, err := range r.store.List(ctx, prefix, startAfter) {
+			if !yield(object.Key, wrapStoreError(err)) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// findFirstKey returns "" if the listing is empty.
+func (r *Repository) findFirstKey(ctx context.Context, prefix, startAfter string) (string, error) {
+	for objectKey, err := range r.listKeys(ctx, prefix, startAfter) {
+		return objectKey, err
+	}
+	return "", nil
+}
+
+func (r *Repository) eraseObjects(ctx context.Context, prefix string) error {
+	return wrapStoreError(r.store.Erase(ctx, prefix))
+}
+
+// IsMissingObject reports whether err is the damage of an object that does not exist.
+func IsMissingObject(err error) bool { return errors.Is(err, objectstore.ErrNotFound) }

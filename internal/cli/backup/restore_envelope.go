@@ -1,0 +1,151 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/cli/backup/clusterapi"
+	"serafin.example/store/internal/cli/backup/repository"
+	"serafin.example/store/internal/domain/backupapi"
+)
+
+const (
+	// maxUploadBytes bounds the bytes in flight, so that each upload crosses the link within a node's timeout.
+	maxUploadBytes = 64 << 20
+	// maxEnvelopeUploadCount bounds the concurrent uploads of one envelope.
+	maxEnvelopeUploadCount = 4
+)
+
+// errConflict is wrapped by the error for an envelope that the cluster has in a state which a restore must not change.
+var errConflict = errors.New("not restored")
+
+// restoreEntry reports what a repeat would not change. It returns any other error, which leaves a full restore unfinished.
+func (r *restore) restoreEntry(ctx context.Context, entry repository.Entry) error {
+	if err := r.batches.startJob(ctx); err != nil {
+		return err
+	}
+	defer r.batches.endJob()
+	if r.lock != nil {
+		if err := r.lock.startJob(ctx); err != nil {
+			return err
+		}
+		defer r.lock.endJob()
+	}
+	outcome, err := r.transferEntry(ctx, entry)
+	for clusterapi.GetReason(err) == problem.ReasonDiskFull {
+		if err = r.waitForSpace(ctx); err == nil {
+			outcome, err = r.transferEntry(ctx, entry)
+		}
+	}
+	switch {
+	case err == nil:
+		r.countEnvelope(entry.Key, outcome)
+	case errors.Is(err, errConflict) || errors.Is(err, errPruned) || clusterapi.GetReason(err) == problem.ReasonForked ||
+		errors.Is(err, repository.ErrDamaged) && r.options.SkipsDamage:
+		r.reportEnvelope(entry.Key, err)
+	default:
+		return fmt.Errorf("envelope %s: %w", entry.Key.GetID(), err)
+	}
+	return nil
+}
+
+func (r *restore) transferEntry(ctx context.Context, entry repository.Entry) (Outcome, error) {
+	tombstone, err := r.findEffectiveTombstone(ctx, entry, r.options.Selection)
+	if err != nil {
+		return "", err
+	}
+	if tombstone != nil {
+		if relation, err := r.Cluster.RestoreRecord(ctx, tombstone); relation != backupapi.Purged {
+			return OutcomeUnchanged, err
+		}
+		return OutcomePurged, nil
+	}
+	live, err := r.Cluster.ReadRecord(ctx, entry.Key.GetOrigin(), entry.Key)
+	name, _ := entry.FindNewestBundle()
+	isNamed := len(r.options.EnvelopeIDs) > 0
+	switch {
+	case err != nil:
+		return "", err
+	case live.GetTombstone() != nil && (isNamed || entry.HasTombstone):
+		return "", describeConflict(backupapi.Purged)
+	case live.GetTombstone() != nil:
+		return OutcomePurged, nil
+	case live.HasStep(name.Version, name.StepHash[:]) && !isNamed:
+		return OutcomeUnchanged, nil
+	}
+	var loaded *repository.Envelope
+	if err := r.readNewestBundle(ctx, entry, func(name repository.BundleName) (err error) {
+		loaded, err = r.Repository.LoadEnvelope(ctx, entry, name, r.sealKeys)
+		return err
+	}); err != nil {
+		return "", err
+	}
+	defer loaded.Close()
+	return r.transferEnvelope(ctx, loaded, backupapi.CompareRecords(loaded.Record, live))
+}
+
+// transferEnvelope uploads the files also of an envelope that is present, because the cluster may have lost one.
+func (r *restore) transferEnvelope(ctx context.Context, loaded *repository.Envelope, relation backupapi.Relation) (Outcome, error) {
+	record := loaded.Record
+	switch {
+	case relation == backupapi.Present:
+		return OutcomeUnchanged, r.uploadFiles(ctx, loaded)
+	case relation != backupapi.Missing:
+		return "", describeConflict(relation)
+	case record.IsOpen() && !r.options.IsDataLossConfirmed:
+		return "", errors.New("it is open, so it needs --confirm-data-loss")
+	}
+	relation, err := r.submitEnvelope(ctx, loaded)
+	if problem.HasCode(err, problem.FileNotFound) {
+		r.uploadedFiles.forgetAll() // Cleanup has deleted a file since its upload.
+		relation, err = r.submitEnvelope(ctx, loaded)
+	}
+	switch {
+	case err != nil:
+		return "", err
+	case relation != backupapi.Present:
+		return "", describeConflict(relation)
+	case record.IsOpen():
+		r.printNote("Envelope %s is open, and was restored at version %d.", record.GetKey().GetID(), len(record.Steps))
+		return OutcomeRestoredOpen, nil
+	}
+	return OutcomeRestored, nil
+}
+
+func describeConflict(relation backupapi.Relation) error {
+	if relation == backupapi.Purged {
+		return fmt.Errorf("%w: the cluster has purged it, and no restore undoes that; use `serafin backup export`, or a new cluster", errConflict)
+	}
+	return fmt.Errorf("%w: the cluster has other steps than the backup; `serafin backup export` writes those of the backup", errConflict)
+}
+
+func (r *restore) submitEnvelope(ctx context.Context, loaded *repository.Envelope) (backupapi.Relation, error) {
+	if err := r.uploadFiles(ctx, loaded); err != nil {
+		return "", err
+	}
+	r.batches.envelopeCount.Add(1)
+	return r.Cluster.RestoreRecord(ctx, loaded.Record)
+}
+
+func (r *restore) uploadFiles(ctx context.Context, loaded *repository.Envelope) error {
+	// The uploads do not cancel each other, because another envelope may wait for one.
+	var uploads errgroup.Group
+	uploads.SetLimit(maxEnvelopeUploadCount)
+	for _, file := range loaded.Record.ListFiles() {
+		uploads.Go(func() error {
+			return r.uploadedFiles.runWork(file.Key, func() error {
+				if err := r.uploadBytes.Acquire(ctx, min(file.Size, maxUploadBytes)); err != nil {
+					return err
+				}
+				defer r.uploadBytes.Release(min(file.Size, maxUploadBytes))
+				r.batches.byteCount.Add(file.Size)
+				return r.Cluster.UploadFile(ctx, loaded.Record.GetKey(), file.Key.GetHash(), loaded.OpenFile(file.Key.GetHash()))
+			})
+		})
+	}
+	return uploads.Wait()
+}

@@ -1,0 +1,68 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/backup/repository"
+	"serafin.example/store/internal/domain/backupapi"
+)
+
+// copyTombstone defers the tombstone of an envelope with bundles, because only the change feed has the time of a purge.
+func (s *shardRun) copyTombstone(ctx context.Context, entry repository.Entry, record *backupapi.Record) error {
+	if entry.HasTombstone {
+		if !s.options.IsRepair {
+			return nil
+		}
+		if _, err := s.Repository.ReadTombstone(ctx, entry); !errors.Is(err, repository.ErrDamaged) {
+			return err
+		}
+	}
+	if len(entry.Bundles) == 0 {
+		return s.storeTombstone(ctx, record, s.readClusterTime().UnixMicro())
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.undatedPurges[entry.Key] = record
+	return nil
+}
+
+func (r *run) readClusterTime() time.Time { return r.startTime.Add(time.Since(r.progress.startTime)) }
+
+func (s *shardRun) storeTombstone(ctx context.Context, record *backupapi.Record, purgeTimeUnixMicro int64) error {
+	record.Tombstone.PurgeTimeUnixMicro = purgeTimeUnixMicro
+	err := s.Repository.PutTombstone(ctx, repository.Entry{Shard: s.shard, Key: record.GetKey()}, record)
+	if err == nil {
+		s.countEnvelope(record.GetKey(), OutcomePurged)
+	}
+	return err
+}
+
+// storeUndatedPurges requires that no job runs. A purge precedes the cursor only if an earlier run could not read it.
+func (s *shardRun) storeUndatedPurges(ctx context.Context, site ids.Site) error {
+	startPurge := func(key ids.EnvelopeKey, timeUnixMicro int64) error {
+		record := s.undatedPurges[key]
+		if delete(s.undatedPurges, key); record == nil {
+			return nil
+		}
+		return s.startJob(ctx, key, func() error { return s.storeTombstone(ctx, record, timeUnixMicro) })
+	}
+	for _, cursor := range []*backupapi.Cursor{s.startCursor, nil} {
+		if len(s.undatedPurges) == 0 {
+			return nil
+		}
+		if _, err := s.Cluster.ScanShard(ctx, site, s.shard, backupapi.ScanMode_SCAN_MODE_PURGES, cursor, func(key ids.EnvelopeKey, item *backupapi.ScanItem) error {
+			return startPurge(key, item.Tombstone.GetPurgeTimeUnixMicro())
+		}); err != nil {
+			return err
+		}
+	}
+	for key := range s.undatedPurges {
+		if err := startPurge(key, s.readClusterTime().UnixMicro()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
