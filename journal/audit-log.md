@@ -37,3 +37,6 @@ Their outcome can only become `succeeded`, because a refusal of one request says
 The first version recorded a refusal for every command, because the request for a deadline is answered with 400. A test that counts the records found that.
 A random fault schedule found that the dry run panicked on a starting node, which has no store. And the record of a rotation was the first command that named the new seal key,
 so it blocked a replica without that key. Commands with only audit records now name no key.
+
+`TestFeedDeliversAPurgeOnlyOnceBothSitesHaveIt` needs a purge that site a has appended behind a blocked log. Sent to site a, the purge now stops at its record.
+The test sends it to site b, which leads to the same state; its assertions are unchanged.

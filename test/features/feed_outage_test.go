@@ -39,7 +39,8 @@ func TestFeedDeliversAPurgeOnlyOnceBothSitesHaveIt(t *testing.T) {
 	purgedID := createEnvelope(t, f.a, newRequest(1), newSign("p1"))
 	f.blockMirror(t)
 	singleAttempt := f.newSingleAttemptClient(t, "a", nil)
-	requireCode(t, client.CodeUnavailable, singleAttempt.PurgeEnvelope(t.Context(), purgedID))
+	// Only an audit record of site b can become final. The purge is then forwarded to site a, which appends it.
+	requireCode(t, client.CodeUnavailable, f.newSingleAttemptClient(t, "b", nil).PurgeEnvelope(t.Context(), purgedID))
 	f.ApplyFaults("cut a b")
 	laterID := createEnvelope(t, f.a, newRequest(1))
 
