@@ -115,3 +115,14 @@ func TestCommandsAtFencedSiteAreRecordedAfterItIsWiped(t *testing.T) {
 		})
 	})
 }
+
+func TestNodeThatRefusesStepsForSpaceWritesTheAuditRecordOfAPurge(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		openID, voidedID := s.CreateEnvelope("a"), createVoidedEnvelope(s, "a")
+		s.InjectFaults("kill witness", "free-space a 40%")
+		time.Sleep(2 * fenceTimeout)
+		require.Contains(t, s.SendOnce("a1", s.NewAction(openID, client.StepView)).Detail, "disk_full")
+		require.Equal(t, http.StatusNoContent, s.SendOnce("a1", s.NewPurge(voidedID)).Status)
+		require.Len(t, listAuditRecords(t, s, "b", "target="+voidedID), 1)
+	})
+}
