@@ -74,6 +74,7 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 	set.BoolVar(&flags.trial.FailsNodePairs, "fail-node-pairs", true, "include random failures of two nodes at once, in a site of seven or more")
 	set.BoolVar(&flags.trial.FloodsNodes, "flood-nodes", true, "include random floods of one tenant's feed reads, lists, downloads or uploads at a node")
 	set.BoolVar(&flags.trial.Workload.ReusesBulkKeys, "reuse-bulk-keys", true, "include bulk sends that reuse a key for other rows")
+	set.BoolVar(&flags.trial.Workload.PlacesHolds, "holds", true, "include legal holds on envelopes and tenants, which race with purges")
 	set.IntVar(&flags.trial.OverloadedLinkMbit, "overload-link-mbit", 0, "cap the link at this many Mbit/s, and include random episodes in which one tenant offers twice that")
 	set.StringVar(&flags.trial.Executable, "server", "", "serafin program that runs the temporary cluster (default this program)")
 	set.BoolVar(&flags.enforcesTiming, "enforce-timing", false, "count a missed time limit as a violation; needs a machine with idle cores")
@@ -94,7 +95,7 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 	for _, name := range []string{"degrade-nodes", "partition-sites", "power-loss", "destroy-sites", "reuse-bulk-keys"} {
 		command.MarkFlagsMutuallyExclusive(name, "storage", "cluster", "history")
 	}
-	for _, name := range []string{"storage", "server"} {
+	for _, name := range []string{"storage", "server", "holds"} {
 		command.MarkFlagsMutuallyExclusive(name, "cluster", "history")
 	}
 	return command
@@ -122,6 +123,7 @@ func runCheck(command *cobra.Command, flags checkFlags) error {
 	if flags.sweepsStorage || flags.clusterPath != "" {
 		flags.trial.OptionalFaults, flags.trial.Workload.ReusesBulkKeys = injector.OptionalFaults{}, false
 	}
+	flags.trial.Workload.PlacesHolds = flags.trial.Workload.PlacesHolds && flags.clusterPath == ""
 	if !command.Flags().Changed("seed") {
 		flags.trial.Workload.Seed = uint64(rand.Uint32())
 	}

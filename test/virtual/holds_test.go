@@ -2,7 +2,9 @@ package virtual
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/dev/history/workload"
 	"serafin.example/store/test/scenario"
@@ -101,13 +104,24 @@ func TestHoldPreventsPurgeUntilItsRelease(t *testing.T) {
 }
 
 func TestHoldsAndPoliciesSurviveRecovery(t *testing.T) {
-	for name, recoverSite := range map[string]func(*scenario.Scenario, func()){
-		"takeover": func(s *scenario.Scenario, checkSurvivor func()) {
+	for name, recoverSite := range map[string]func(*testing.T, *scenario.Scenario, func()){
+		"merge of the only disk": func(t *testing.T, s *scenario.Scenario, _ func()) {
+			s.InjectFaults("kill a", "wipe b", "wipe a2", "wipe a3", "start a")
+			s.WaitUntil("site b is declared destroyed", func() error {
+				if _, err := s.GetOperator().DeclarePeerDestroyed(t.Context(), "a"); !errors.Is(err, client.ErrDeclarationPending) {
+					return err
+				}
+				return nil
+			})
+			require.NoError(t, admin.SiteOperator{Client: s.GetOperator(), Output: io.Discard}.RecoverSite(t.Context(), "a", true))
+			s.InjectFaults("start b")
+		},
+		"takeover": func(_ *testing.T, s *scenario.Scenario, checkSurvivor func()) {
 			s.InjectFaults("power-off a")
 			checkSurvivor()
 			s.InjectFaults("start a")
 		},
-		"seeding of each site": func(s *scenario.Scenario, checkSurvivor func()) {
+		"seeding of each site": func(_ *testing.T, s *scenario.Scenario, checkSurvivor func()) {
 			s.InjectFaults("wipe a")
 			checkSurvivor()
 			s.InjectFaults("start a")
@@ -122,7 +136,8 @@ func TestHoldsAndPoliciesSurviveRecovery(t *testing.T) {
 				require.NoError(t, s.NewClient().PlaceHold(t.Context(), released, "case"))
 				require.NoError(t, s.NewClient().ReleaseHold(t.Context(), released, "case"))
 				expected := updateTenant(t, s, client.TenantUpdate{RetainSeconds: new(int64(3600)), QuotaBytes: new(int64(1 << 30))})
-				recoverSite(s, func() {
+				time.Sleep(time.Second) // Every replica gets the last entries.
+				recoverSite(t, s, func() {
 					s.WaitForState("b", client.StateAlone)
 					requireHolds(t, s, "b", held, "case")
 				})
@@ -214,4 +229,16 @@ func TestHoldsAndPoliciesNeedBothSites(t *testing.T) {
 			require.Empty(t, getTenant(t, s, site).Holds)
 		}
 	})
+}
+
+func TestLateDuplicateOfReleaseKeepsLaterHold(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		ctx, id, target := t.Context(), createCompletedEnvelope(s, "a"), s.Recorder.PickTarget(testcluster.Tenant, "b")
+		require.NoError(t, s.NewClient().PlaceHold(ctx, id, "case"))
+		list := s.Recorder.ListHolds(ctx, target, id)
+		require.Equal(t, http.StatusNoContent, s.Recorder.ReleaseHold(ctx, target, id, "case", list).Status)
+		require.NoError(t, s.NewClient().PlaceHold(ctx, id, "case"))
+		require.Equal(t, client.CodeVersionConflict, s.Recorder.ReleaseHold(ctx, target, id, "case", list).Code)
+		requireRetained(t, s, id, "a", "b")
+	}, withOneShard)
 }

@@ -16,16 +16,20 @@ import (
 )
 
 const (
-	// seedsVariable holds an inclusive range such as defaultSeeds.
-	seedsVariable, defaultSeeds = "SERAFIN_TEST_SEEDS", "1-4"
-	largeSitesVariable          = "SERAFIN_TEST_LARGE_SITES"
-	roundCount                  = 3
-	tasksPerSecond              = 15
-	costDivisor                 = 8
-	recoveryTimeout             = time.Minute
+	// seedsVariable holds an inclusive range such as 1-4.
+	seedsVariable      = "SERAFIN_TEST_SEEDS"
+	largeSitesVariable = "SERAFIN_TEST_LARGE_SITES"
+	roundCount         = 3
+	tasksPerSecond     = 15
+	costDivisor        = 8
+	recoveryTimeout    = time.Minute
 )
 
-func TestRandomFaultSchedules(t *testing.T) {
+func TestRandomFaultSchedules(t *testing.T) { runRandomFaultSchedules(t, "1-4", false) }
+
+func TestHoldsRacePurgesUnderRandomFaults(t *testing.T) { runRandomFaultSchedules(t, "4-5", true) }
+
+func runRandomFaultSchedules(t *testing.T, defaultSeeds string, placesHolds bool) {
 	t.Parallel()
 	var firstSeed, lastSeed uint64
 	_, err := fmt.Sscanf(cmp.Or(os.Getenv(seedsVariable), defaultSeeds), "%d-%d", &firstSeed, &lastSeed)
@@ -35,7 +39,7 @@ func TestRandomFaultSchedules(t *testing.T) {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 				require.NoError(t, trial.RunVirtual(t.Context(), s.Recorder, s.Injector, roundCount, s.WaitUntilWitnessGrants, trial.Options{
-					Workload:        workload.Options{Rate: tasksPerSecond, Seed: seed, IsExtended: true, ReusesBulkKeys: true, CostDivisor: costDivisor},
+					Workload:        workload.Options{Rate: tasksPerSecond, Seed: seed, IsExtended: true, ReusesBulkKeys: true, PlacesHolds: placesHolds, CostDivisor: costDivisor},
 					RecoveryTimeout: recoveryTimeout,
 				}))
 				s.CheckHistory()

@@ -34,6 +34,8 @@ type httpRequest struct {
 	body         []byte
 	// pollTime is the silence that a long poll asks for.
 	pollTime time.Duration
+	// readHeader, unless nil, receives the header of the answer.
+	readHeader func(http.Header)
 }
 
 // timedBody tracks the gaps between the parts of an answer.
@@ -84,6 +86,9 @@ func (r *Recorder) streamAnswer(ctx context.Context, operation *Operation, reque
 	if err == nil {
 		defer response.Body.Close()
 		body.Reader, operation.Status = response.Body, response.StatusCode
+		if request.readHeader != nil {
+			request.readHeader(response.Header)
+		}
 		if operation.IsSuccess() {
 			err = consume(body)
 		} else {

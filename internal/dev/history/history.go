@@ -54,6 +54,10 @@ const (
 	List     Kind = "list"
 	Feed     Kind = "feed"
 	Status   Kind = "status"
+
+	PlaceHold   Kind = "hold"
+	ReleaseHold Kind = "release"
+	ListHolds   Kind = "holds"
 )
 
 // Target is the receiver and the credential of an HTTP request.
@@ -101,6 +105,8 @@ type Operation struct {
 	Durability client.Durability `json:",omitzero"`
 	Result     *Result           `json:",omitzero"`
 	BulkSendID string            `json:",omitzero"`
+	// Holds is set for each PlaceHold, ReleaseHold and ListHolds.
+	Holds *Holds `json:",omitzero"`
 	// Page is set for each List and Feed, and SiteStatus for a successful Status.
 	Page       *Page              `json:",omitzero"`
 	SiteStatus *client.SiteStatus `json:",omitzero"`
@@ -202,6 +208,9 @@ func (o *Operation) String() string {
 	}
 	if o.Page != nil && len(o.Page.Items) == 1 {
 		text += fmt.Sprintf(" version %d %s", o.Page.Items[0].Version, o.Page.Items[0].Status)
+	}
+	if o.Holds != nil {
+		text += fmt.Sprintf(" %+v", *o.Holds)
 	}
 	if o.SiteStatus != nil {
 		text += fmt.Sprintf(" %+v", *o.SiteStatus)

@@ -70,7 +70,7 @@ func Join(policies ...*Policy) *Policy {
 		for _, added := range policy.GetRestrictions() {
 			index, isFound := slices.BinarySearchFunc(joined.Restrictions, added, compareRestrictions)
 			if !isFound {
-				joined.Restrictions = slices.Insert(joined.Restrictions, index, proto.CloneOf(added))
+				joined.Restrictions = slices.Insert(joined.Restrictions, index, &Restriction{HoldName: added.HoldName, RetentionMicroseconds: added.RetentionMicroseconds})
 			}
 			r := joined.Restrictions[index]
 			r.PlacedRevision, r.ReleasedRevision = max(r.PlacedRevision, added.PlacedRevision), max(r.ReleasedRevision, added.ReleasedRevision)

@@ -10,6 +10,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/records/shard"
 )
@@ -41,6 +42,12 @@ type rowBatch struct {
 
 func (b *rowBatch) getCost() int { return len(b.operations) + b.size/bytesPerRowCost }
 
+func newRowOperation(key ids.EnvelopeKey, request *envelope.Request, pins pinResult, bulk *storeapi.BulkSend) *shard.Operation {
+	operation := newWriteOperation(key, request, pins, bulk.PeerAttempt)
+	operation.QuotaDetail = bulk.QuotaDetail
+	return operation
+}
+
 // SendBulk implements storeapi.Store. Row 0 goes first and alone: it shares the key space of single
 // creates, so its result decides for the whole request whether the key or the documents are refused.
 // If its origin may be the peer, the other rows may exist there too.
@@ -55,7 +62,7 @@ func (s *BulkSender) SendBulk(ctx context.Context, tenant ids.Tenant, bulk store
 	// A site that loses its peer may have lost the client too, which then repeats the rows at the peer.
 	// A client that selects rows can resume, so it must show that it still reaches this site.
 	stopsWithoutPeer := bulk.SelectedRows != nil && !s.options.Liveness.IsPeerSiteGone()
-	origin, err := s.sendFirstRow(ctx, tenant, bulk, pins, emit)
+	origin, err := s.sendFirstRow(ctx, tenant, &bulk, pins, emit)
 	if err != nil {
 		return err
 	}
@@ -87,10 +94,11 @@ func (s *BulkSender) SendBulk(ctx context.Context, tenant ids.Tenant, bulk store
 }
 
 // sendFirstRow returns the origin for the other rows. It only looks row 0 up unless that is selected.
-func (s *BulkSender) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, pins pinResult, emit func([]storeapi.RowResult) error) (ids.Site, error) {
+// If row 0 exists, it clears bulk.QuotaDetail, because the other rows add no file.
+func (s *BulkSender) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk *storeapi.BulkSend, pins pinResult, emit func([]storeapi.RowResult) error) (ids.Site, error) {
 	request, isSelected := bulk.GetRow(0), bulk.IsRowSelected(0)
 	key := s.envelopes.newCreateKey(tenant, request, 0).WithOrigin(s.envelopes.selectOrigin(bulk.PeerAttempt != storeapi.NoPeerAttempt))
-	batch := &rowBatch{shard: s.getShard(key), rowIndexes: []int{0}, operations: []*shard.Operation{newWriteOperation(key, request, pins, bulk.PeerAttempt)}, size: request.SizeVT()}
+	batch := &rowBatch{shard: s.getShard(key), rowIndexes: []int{0}, operations: []*shard.Operation{newRowOperation(key, request, pins, bulk)}, size: request.SizeVT()}
 	if !isSelected {
 		batch.operations[0].Kind = shard.OperationKind_OPERATION_KIND_FIND_CREATE
 	}
@@ -104,6 +112,7 @@ func (s *BulkSender) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk s
 	case !isSelected && errors.Is(first.Err, errNoReceipt):
 		return s.site.GetPeer(), nil
 	case first.Err == nil || problem.HasCode(first.Err, problem.Purged):
+		bulk.QuotaDetail = ""
 	case isSelected:
 		return s.site, first.Err
 	default:
@@ -131,7 +140,7 @@ func (s *BulkSender) batchRows(tenant ids.Tenant, bulk storeapi.BulkSend, origin
 				batches[id] = &rowBatch{shard: id}
 			}
 			batch := batches[id]
-			batch.rowIndexes, batch.operations = append(batch.rowIndexes, rowIndex), append(batch.operations, newWriteOperation(key, request, pins, bulk.PeerAttempt))
+			batch.rowIndexes, batch.operations = append(batch.rowIndexes, rowIndex), append(batch.operations, newRowOperation(key, request, pins, &bulk))
 			if batch.size += request.SizeVT(); len(batch.operations) == maxBatchRows || batch.size >= maxBatchSize {
 				delete(batches, id)
 				if !yield(batch) {

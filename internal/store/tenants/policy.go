@@ -54,5 +54,8 @@ func (s *Service) JoinTenantPolicy(ctx context.Context, tenant ids.Tenant, polic
 	for _, result := range results {
 		policy = custody.Join(policy, result.Custody)
 	}
+	if err == nil && policy.QuotaRevision > 0 {
+		s.notifyNodes(ctx, tenant, policy.QuotaRevision)
+	}
 	return policy, err
 }

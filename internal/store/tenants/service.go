@@ -4,13 +4,22 @@ package tenants
 import (
 	"context"
 	"encoding/binary"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
+)
+
+const (
+	// methodGetQuotaStatus takes a quotaRequest and returns a custody.QuotaStatus, both in JSON.
+	methodGetQuotaStatus = transport.MethodTenantsGetQuotaStatus
+	methodNotifyQuota    = transport.MethodTenantsNotifyQuota
 )
 
 // Options configures a Service.
@@ -22,6 +31,13 @@ type Options struct {
 	CheckServing   func() error
 	IsPeerSiteGone func() bool
 	GetAgreedTime  func() time.Time
+	// FindReferenced reports for each key whether an envelope at this site lists the file.
+	FindReferenced  func(context.Context, []ids.FileKey) ([]bool, error)
+	FileGracePeriod time.Duration
+
+	Transport                  *transport.Transport
+	GetSiteNodes, GetPeerNodes func() []ids.NodeID
+	IsUp                       func(ids.NodeID) bool
 }
 
 // Service is safe for concurrent use.
@@ -29,16 +45,24 @@ type Service struct {
 	lifetime context.Context
 	options  Options
 	names    nameRegistry
+	// cachedQuotas and meters map an ids.Tenant to a *cachedQuota and a *meter.
+	cachedQuotas, meters sync.Map
+	measurements         singleflight.Group
 }
 
 // NewService returns a service whose background work ends with lifetime.
 func NewService(lifetime context.Context, options Options) *Service {
-	return &Service{lifetime: lifetime, options: options}
+	s := &Service{lifetime: lifetime, options: options}
+	options.Transport.Handle(methodGetQuotaStatus, transport.ScopeSite, s.handleQuotaRequest)
+	options.Transport.Handle(methodNotifyQuota, transport.ScopeCluster, s.handleQuotaNotice)
+	return s
 }
+
+func hashTenant(tenant ids.Tenant) int { return int(binary.BigEndian.Uint16(tenant[:])) }
 
 // getPrimaryShard returns the shard that stores the name of tenant even without a policy.
 func (s *Service) getPrimaryShard(tenant ids.Tenant) ids.Shard {
-	return ids.Shard(binary.BigEndian.Uint32(tenant[:]) % uint32(s.options.ShardCount))
+	return ids.Shard(hashTenant(tenant) % s.options.ShardCount)
 }
 
 // submitToAllShards returns one result per shard. A failure in one shard does not cancel the others.

@@ -24,6 +24,11 @@ func (o *oracle) checkResult(r *request, result *shard.Result) (isRejection bool
 	case r.operation.Kind == shard.OperationKind_OPERATION_KIND_RECORD_UPLOAD:
 	case result.Receipt != nil:
 		o.checkReceipt(r, result.Receipt)
+	case result.Custody != nil:
+		o.checkPolicy(r, result.Custody)
+	case code == problem.Retained:
+		o.coverage["purge retained"]++
+		o.checkNotPurged(r, r.getKey())
 	case code == problem.Purged:
 		o.checkPurged(r)
 	case r.startTime <= o.lastLossTime:

@@ -60,6 +60,7 @@ type oracle struct {
 	// has deleted them after the grace period.
 	pendingUploads []ids.FileInfo
 	isDeleted      map[ids.FileInfo]bool
+	holds          []*shownHold
 }
 
 func newOracle(w *world) *oracle {

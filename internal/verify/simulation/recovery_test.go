@@ -126,7 +126,7 @@ func (w *world) findDivergence() string {
 
 func (w *world) checkEqualRows() {
 	a, b := w.sites[ids.SiteA].getView(), w.sites[ids.SiteB].getView()
-	for _, prefix := range []byte{prefixExpiry, prefixStep, prefixReference, prefixFeed, prefixList} {
+	for _, prefix := range []byte{prefixExpiry, prefixStep, prefixReference, prefixFeed, prefixList, prefixCustody, prefixCustodyChange, prefixEnvelopeCount, prefixFileRank} {
 		if !slices.EqualFunc(a.storage.getPrefix(prefix), b.storage.getPrefix(prefix), func(left, right row) bool {
 			return bytes.Equal(left.key, right.key) && bytes.Equal(left.value, right.value)
 		}) {
@@ -134,6 +134,8 @@ func (w *world) checkEqualRows() {
 		}
 	}
 	for _, v := range []*view{a, b} {
+		v.checkUsage()
+		w.oracle.checkHoldsStored(v)
 		sent, received := v.header.LogTotals, v.site.getPeer().getView().header.MirrorTotals
 		if sent.GetStepCount() != received.GetStepCount() || sent.GetFileCount() != received.GetFileCount() || v.header.PendingPurgeCount != 0 {
 			w.failCheck("exact totals", "site %s has sent %v, its peer has received %v, and %d purges are pending", v.site.id, sent, received, v.header.PendingPurgeCount)

@@ -63,7 +63,10 @@ func TestMain(m *testing.M) {
 
 // runSeed returns the paths that the run reached, and the first failed check or panic.
 func runSeed(seed uint64, trace io.Writer) (coverage map[string]int, err error) {
-	w := newWorld(seed, trace)
+	return runWorld(newWorld(seed, trace))
+}
+
+func runWorld(w *world) (coverage map[string]int, err error) {
 	defer func() {
 		switch failure := recover().(type) {
 		case nil:
@@ -78,7 +81,9 @@ func runSeed(seed uint64, trace io.Writer) (coverage map[string]int, err error) 
 	return coverage, nil
 }
 
-func TestSeedsSatisfyAllChecks(t *testing.T) {
+func TestSeedsSatisfyAllChecks(t *testing.T) { searchSeeds(t, requiredPaths, runSeed) }
+
+func searchSeeds(t *testing.T, requiredPaths []string, runSeed func(seed uint64, trace io.Writer) (map[string]int, error)) {
 	if *replayedSeed != 0 {
 		_, err := runSeed(*replayedSeed, os.Stdout)
 		require.NoError(t, err)

@@ -22,6 +22,11 @@ const (
 	prefixOwed      = 'o'
 	prefixVoided    = 's'
 	prefixExpress   = 'x'
+
+	prefixCustody       = 'H'
+	prefixCustodyChange = 'I'
+	prefixEnvelopeCount = 'U'
+	prefixFileRank      = 'V'
 )
 
 // chain is the steps of one envelope from version 1.
@@ -117,6 +122,9 @@ func (v *view) observeCommand(command *shard.Command, batch memoryBatch) {
 	v.observeRecovery(command.Recover.GetChange())
 	var changed []ids.EnvelopeKey
 	for _, key := range changedKeys {
+		if key[0] == prefixCustody && command.Ingest != nil && v.wasSkipping {
+			v.coverage["hold applied while skipping"]++
+		}
 		if key[0] == prefixStep && !slices.Contains(changed, ids.EnvelopeKey(key[1:])) {
 			changed = append(changed, ids.EnvelopeKey(key[1:]))
 		}
@@ -228,6 +236,7 @@ func (v *view) observeEnvelope(key ids.EnvelopeKey, command *shard.Command) {
 	if current.isPurged && !previous.isPurged {
 		v.coverage["purge"]++
 		v.oracle.checkPurgeAtPeer(v.site, key)
+		v.oracle.checkPurgeAgainstHolds(v.site, key)
 	}
 	for count := keptCount + 1; count <= len(current.steps); count++ {
 		steps := current.steps[:count]

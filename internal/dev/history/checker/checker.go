@@ -44,6 +44,7 @@ var checks = []check{
 	{name: "idempotency", run: checkIdempotency},
 	{name: "one_envelope_per_key", run: checkOneEnvelopePerKey, needsFaults: true},
 	{name: "purge", run: checkPurge},
+	{name: "holds", run: checkHolds},
 	{name: "tenant_isolation", run: checkTenantIsolation},
 	{name: "expiry", run: checkExpiry},
 	{name: "feed", run: checkFeed},

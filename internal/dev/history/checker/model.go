@@ -95,7 +95,7 @@ func (s state) allowsTransition(request *history.Request) bool {
 
 // isRejection reports an answer that depends on the steps of an envelope.
 func isRejection(o *operation) bool {
-	return o.Code == client.CodeVersionConflict || o.Code == client.CodeInvalidTransition || o.Code == client.CodeIdempotencyKeyReused
+	return o.Code == client.CodeVersionConflict && o.Holds == nil || o.Code == client.CodeInvalidTransition || o.Code == client.CodeIdempotencyKeyReused
 }
 
 // justifiesRejection reports whether the rejection o is the right answer in this state.

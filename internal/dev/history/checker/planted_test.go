@@ -252,6 +252,7 @@ var plantedBugs = map[string][]historyCase{
 		{"another bulk_send_id", func(b *builder, create *operation) { b.repeatAtSiteB(create).BulkSendID = "other" }},
 		{"second envelope after two_site", func(b *builder, create *operation) { b.applyWrite("b", "second", create.Request) }},
 	},
+	"holds": plantedHoldBugs,
 	"purge": {
 		{"revived envelope", func(b *builder, _ *operation) {
 			completeEnvelope(b)

@@ -11,7 +11,7 @@ import (
 // codesByStatus holds the error answers that a well-formed request can get.
 var codesByStatus = map[int][]client.Code{
 	http.StatusNotFound:            {client.CodeNotFound},
-	http.StatusConflict:            {client.CodeVersionConflict, client.CodeInvalidTransition},
+	http.StatusConflict:            {client.CodeVersionConflict, client.CodeInvalidTransition, client.CodeRetained},
 	http.StatusGone:                {client.CodePurged},
 	http.StatusUnprocessableEntity: {client.CodeFileNotFound, client.CodeIdempotencyKeyReused},
 	http.StatusTooManyRequests:     {client.CodeOverloaded},
@@ -29,6 +29,10 @@ var finalStatusesByKind = map[history.Kind][]int{
 	history.List:     {http.StatusOK},
 	history.Feed:     {http.StatusOK},
 	history.Status:   {http.StatusOK},
+
+	history.PlaceHold:   {http.StatusOK, http.StatusNoContent, http.StatusNotFound, http.StatusGone},
+	history.ReleaseHold: {http.StatusOK, http.StatusNoContent, http.StatusNotFound, http.StatusConflict, http.StatusGone},
+	history.ListHolds:   {http.StatusOK, http.StatusNotFound, http.StatusGone},
 }
 
 func checkValidAnswers(x *index, report reportFunc) {

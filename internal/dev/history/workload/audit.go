@@ -110,6 +110,10 @@ func Audit(ctx context.Context, recorder *history.Recorder, timeout time.Duratio
 				auditAtSites(func(site string) { a.auditEnvelope(ctx, site, operation.Tenant, id) })
 			}
 		}
+		// One site alone cannot list holds that await the other's confirmation.
+		if operation.Kind == history.PlaceHold && operation.EnvelopeID != "" && len(sites) > 1 {
+			auditAtSites(func(site string) { a.auditHolds(ctx, site, operation.Tenant, operation.EnvelopeID) })
+		}
 		// One site alone cannot confirm that cleanup has deleted a file. If it is referenced, its envelope is audited.
 		mayBeUncertain := len(sites) == 1 && operation.Start+recorded.FileGracePeriod < recorder.GetTime()+timeout
 		if operation.Kind == history.Upload && operation.IsSuccess() && !mayBeUncertain {
@@ -196,6 +200,10 @@ func (a *auditor) auditEnvelope(ctx context.Context, site, tenant, envelopeID st
 			a.auditFile(ctx, siteFile{site, tenant, hash})
 		}
 	}
+}
+
+func (a *auditor) auditHolds(ctx context.Context, site, tenant, envelopeID string) {
+	a.retryAttempts(ctx, tenant, site, func(target history.Target) *history.Operation { return a.recorder.ListHolds(ctx, target, envelopeID) })
 }
 
 func (a *auditor) auditFile(ctx context.Context, file siteFile) {

@@ -38,10 +38,10 @@ type tenantFile struct {
 // pool is the state that tasks share. Each list is in order of age.
 type pool struct {
 	mutex sync.Mutex
-	// The open, hot and terminal envelopes are subsets of all.
-	all, open, hot, terminal []*envelope
-	writes                   []write
-	files                    []tenantFile
+	// The others are subsets of all. The envelopes in held may have legal holds.
+	all, open, hot, terminal, held []*envelope
+	writes                         []write
+	files                          []tenantFile
 	// extensionCount gives each file that extends a document its own size.
 	extensionCount atomic.Int64
 }

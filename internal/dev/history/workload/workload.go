@@ -30,6 +30,8 @@ type Options struct {
 	IsExtended bool
 	// ReusesBulkKeys follows some bulk sends with one that has the same key and other rows.
 	ReusesBulkKeys bool
+	// PlacesHolds adds legal holds that race with purges: on envelopes, and with the operator's token on whole tenants.
+	PlacesHolds bool
 	// CostDivisor, if positive, divides the rows of large bulk sends, and the frequencies of medium files and status reads.
 	CostDivisor int
 }
@@ -95,6 +97,10 @@ func Run(ctx context.Context, recorder *history.Recorder, options Options) {
 	}
 	if options.ReusesBulkKeys {
 		weightedTasks = append(weightedTasks, (*task).reuseBulkKey)
+	}
+	if options.PlacesHolds {
+		weightedTasks = append(weightedTasks, expandWeights(holdTaskMix)...)
+		tasks.Go(newTask().cycleTenantHolds)
 	}
 	startTime := time.Now()
 	for arrival := startTime; history.Sleep(ctx, time.Until(arrival)); {

@@ -206,11 +206,15 @@ func (t *task) purgeEnvelope() {
 		return
 	}
 	t.readRecord(target, t.pickSite(), 0)
-	operation := t.retryAttempts(target.tenant, t.pickSite(), func(receiver history.Target) *history.Operation {
-		return t.recorder.PurgeEnvelope(t.ctx, receiver, target.id)
-	})
+	operation := t.sendPurge(target)
 	t.readRecord(target, history.GetPeerSite(operation.Site), 0)
 	t.readSessionRecord(target, 1)
+}
+
+func (t *task) sendPurge(target *envelope) *history.Operation {
+	return t.retryAttempts(target.tenant, t.pickSite(), func(receiver history.Target) *history.Operation {
+		return t.recorder.PurgeEnvelope(t.ctx, receiver, target.id)
+	})
 }
 
 // uploadFile uploads a new file or renews an old one, and then downloads it at the other site.

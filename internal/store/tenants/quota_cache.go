@@ -1,0 +1,202 @@
+package tenants
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/custody"
+	"serafin.example/store/internal/net/transport"
+)
+
+// Each node caches the QuotaStatus of its tenants. Only their requests refresh it, so an idle cluster sends nothing.
+
+const (
+	// A measurement calls every shard, so its interval grows with their number.
+	measureIntervalPerShard = 40 * time.Millisecond
+	minMeasureInterval      = time.Second
+	maxMeasureInterval      = 10 * time.Second
+	// policyRefreshInterval applies without a quota, and matters only if the node has missed the notice of a new one.
+	policyRefreshInterval = 20 * time.Second
+	// maxRefreshWait is how long after the start of a refresh a request may wait for it.
+	maxRefreshWait = 100 * time.Millisecond
+	refreshTimeout = 5 * time.Second
+	noticeTimeout  = 250 * time.Millisecond
+)
+
+// quotaRequest is the payload of methodGetQuotaStatus, and without Uploads that of methodNotifyQuota.
+type quotaRequest struct {
+	Tenant ids.Tenant
+	// MinRevision is that of the latest quota of which the sender knows.
+	MinRevision int64
+	Uploads     []upload
+}
+
+// upload is a file that was new at this site.
+type upload struct {
+	Hash  ids.Hash
+	Size  int64
+	Class custody.UploadClass
+}
+
+type cachedQuota struct {
+	mutex       sync.Mutex
+	status      custody.QuotaStatus
+	minRevision int64
+	// refreshTime is the start of the latest refresh, and refreshed is closed at its end.
+	refreshTime time.Time
+	refreshed   chan struct{}
+	// waitDeadline is in the future if status is too old to be used without a wait for refreshed.
+	waitDeadline      time.Time
+	unreportedUploads map[ids.Hash]upload
+}
+
+func (s *Service) getMeasureInterval() time.Duration {
+	return min(max(time.Duration(s.options.ShardCount)*measureIntervalPerShard, minMeasureInterval), maxMeasureInterval)
+}
+
+// loadOrCreate returns the *T that values has for tenant.
+func loadOrCreate[T any](values *sync.Map, tenant ids.Tenant) *T {
+	value, isFound := values.Load(tenant)
+	if !isFound {
+		value, _ = values.LoadOrStore(tenant, new(T))
+	}
+	typed, _ := value.(*T)
+	return typed
+}
+
+// getQuotaStatus returns the last known status. With mayWait, the first requests after an idle period wait briefly for a new one.
+func (s *Service) getQuotaStatus(tenant ids.Tenant, mayWait bool) custody.QuotaStatus {
+	cached, now := loadOrCreate[cachedQuota](&s.cachedQuotas, tenant), time.Now()
+	cached.mutex.Lock()
+	s.refreshIfDue(tenant, cached, now)
+	status, refreshed, waitDuration := cached.status, cached.refreshed, cached.waitDeadline.Sub(now)
+	cached.mutex.Unlock()
+	if waitDuration <= 0 || !mayWait && !status.RefusesUploads() {
+		return status
+	}
+	select {
+	case <-refreshed:
+	case <-time.After(waitDuration):
+	}
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	return cached.status
+}
+
+func (c *cachedQuota) mayHaveQuota() bool {
+	return c.status.QuotaBytes > 0 || c.status.QuotaRevision < c.minRevision
+}
+
+// refreshIfDue requires the lock of cached.
+func (s *Service) refreshIfDue(tenant ids.Tenant, cached *cachedQuota, now time.Time) {
+	interval, age := policyRefreshInterval, now.Sub(cached.refreshTime)
+	if cached.mayHaveQuota() {
+		interval = s.getMeasureInterval()
+	}
+	if age < interval || s.options.CheckServing() != nil {
+		return
+	}
+	if cached.refreshTime.IsZero() || cached.mayHaveQuota() && age >= 2*interval {
+		cached.waitDeadline = now.Add(maxRefreshWait)
+	}
+	request, refreshed := quotaRequest{tenant, cached.minRevision, slices.Collect(maps.Values(cached.unreportedUploads))}, make(chan struct{})
+	cached.refreshTime, cached.refreshed, cached.unreportedUploads = now, refreshed, nil
+	go func() {
+		defer close(refreshed)
+		status, err := s.requestQuotaStatus(request)
+		cached.mutex.Lock()
+		defer cached.mutex.Unlock()
+		if err != nil {
+			slog.Debug("the quota status of a tenant is not refreshed", "error", err)
+		} else if status.QuotaRevision >= cached.status.QuotaRevision {
+			cached.status = status
+		}
+	}()
+}
+
+// requestQuotaStatus calls the live node of this site that meters the tenant.
+func (s *Service) requestQuotaStatus(request quotaRequest) (status custody.QuotaStatus, err error) {
+	ctx, cancel := context.WithTimeout(s.lifetime, refreshTimeout)
+	defer cancel()
+	node := s.selectMeterNode(request.Tenant)
+	if node == s.options.Transport.GetSelf() {
+		return s.measureQuotaStatus(ctx, request)
+	}
+	payload, err := json.Marshal(request)
+	if err == nil {
+		payload, err = s.options.Transport.Call(ctx, node, transport.ChannelRequest, methodGetQuotaStatus, payload)
+	}
+	if err == nil {
+		err = json.Unmarshal(payload, &status)
+	}
+	return status, err
+}
+
+func (s *Service) selectMeterNode(tenant ids.Tenant) ids.NodeID {
+	self, nodes := s.options.Transport.GetSelf(), s.options.GetSiteNodes()
+	for offset := range nodes {
+		if node := nodes[(hashTenant(tenant)+offset)%len(nodes)]; node == self || s.options.IsUp(node) {
+			return node
+		}
+	}
+	return self
+}
+
+// addUpload reports a file with the next refresh, which it starts itself if no request does.
+func (s *Service) addUpload(file ids.FileInfo, class custody.UploadClass) {
+	tenant := file.Key.GetTenant()
+	cached := loadOrCreate[cachedQuota](&s.cachedQuotas, tenant)
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	if !cached.mayHaveQuota() {
+		return
+	}
+	if cached.unreportedUploads == nil {
+		cached.unreportedUploads = map[ids.Hash]upload{}
+		time.AfterFunc(s.getMeasureInterval(), func() {
+			cached.mutex.Lock()
+			defer cached.mutex.Unlock()
+			if len(cached.unreportedUploads) > 0 && s.lifetime.Err() == nil {
+				s.refreshIfDue(tenant, cached, time.Now())
+			}
+		})
+	}
+	cached.unreportedUploads[file.Key.GetHash()] = upload{file.Key.GetHash(), file.Size, class}
+}
+
+// removeUpload takes a file that a step lists, which then needs no lookup.
+func (s *Service) removeUpload(tenant ids.Tenant, hash ids.Hash) {
+	cached := loadOrCreate[cachedQuota](&s.cachedQuotas, tenant)
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	delete(cached.unreportedUploads, hash)
+}
+
+// notifyNodes makes the live nodes of both sites apply a new quota from their next request on.
+func (s *Service) notifyNodes(ctx context.Context, tenant ids.Tenant, quotaRevision int64) {
+	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
+	defer cancel()
+	payload, _ := json.Marshal(quotaRequest{Tenant: tenant, MinRevision: quotaRevision}) // Integers always encode.
+	s.options.Transport.CallEach(ctx, slices.Concat(s.options.GetSiteNodes(), s.options.GetPeerNodes()), s.options.IsUp, methodNotifyQuota, payload)
+}
+
+func (s *Service) handleQuotaNotice(call *transport.Request) {
+	var notice quotaRequest
+	if err := json.Unmarshal(call.Payload, &notice); err != nil {
+		call.Fail(err)
+		return
+	}
+	cached := loadOrCreate[cachedQuota](&s.cachedQuotas, notice.Tenant)
+	cached.mutex.Lock()
+	if notice.MinRevision > cached.minRevision {
+		cached.minRevision, cached.refreshTime = notice.MinRevision, time.Time{}
+	}
+	cached.mutex.Unlock()
+	call.Reply()
+}

@@ -1,0 +1,114 @@
+package tenants
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/custody"
+	"serafin.example/store/internal/records/shard"
+)
+
+type fakeShard struct {
+	policies      map[ids.Tenant]*custody.Policy
+	refusesWrites bool
+}
+
+func (f *fakeShard) submitOperation(operation *shard.Operation) (*shard.Result, error) {
+	if query := operation.TenantQuery; query != nil {
+		selected := slices.DeleteFunc(slices.Collect(maps.Keys(f.policies)), func(id ids.Tenant) bool { return bytes.Compare(id[:], query.Tenant) <= 0 })
+		if slices.SortFunc(selected, func(a, b ids.Tenant) int { return bytes.Compare(a[:], b[:]) }); !query.IsPage {
+			selected = []ids.Tenant{ids.Tenant(query.Tenant)}
+		}
+		page := &shard.TenantPage{HasMore: len(selected) > shard.MaxTenantPageLength}
+		for _, id := range selected[:min(len(selected), shard.MaxTenantPageLength)] {
+			page.Tenants = append(page.Tenants, &shard.TenantState{Usage: &custody.Usage{Tenant: id[:], EnvelopeCount: 1}, Policy: f.policies[id]})
+		}
+		return &shard.Result{TenantPage: page}, nil
+	}
+	if f.refusesWrites {
+		return nil, problem.Unavailablef(problem.ReasonNoQuorum, "injected")
+	}
+	id := ids.Tenant(operation.EnvelopeKey)
+	f.policies[id] = custody.Join(f.policies[id], operation.Custody.Change)
+	return &shard.Result{Custody: f.policies[id]}, nil
+}
+
+func newFakeService() (*Service, []fakeShard) {
+	shards := make([]fakeShard, 3)
+	for index := range shards {
+		shards[index].policies = map[ids.Tenant]*custody.Policy{}
+	}
+	return &Service{options: Options{
+		ShardCount: len(shards), CheckServing: func() error { return nil }, IsPeerSiteGone: func() bool { return false }, GetAgreedTime: time.Now,
+		SubmitOperation: func(_ context.Context, id ids.Shard, operation *shard.Operation) (*shard.Result, error) {
+			return shards[id].submitOperation(operation)
+		},
+	}}, shards
+}
+
+func TestInterruptedUpdateIsReportedUntilAnyUpdateCompletesIt(t *testing.T) {
+	service, shards := newFakeService()
+	for _, update := range []custody.TenantUpdate{{Holds: []string{"case"}}, {ReleasedHolds: []string{"case"}, SeenRevision: 1 << 62}} {
+		update.TenantName, shards[1].refusesWrites = "acme", true
+		_, err := service.UpdateTenant(t.Context(), update)
+		require.ErrorContains(t, err, "repeat the command")
+		for _, isIncomplete := range []bool{true, false} {
+			tenants, _, err := service.ListTenants(t.Context(), nil)
+			require.NoError(t, err)
+			require.Equal(t, isIncomplete, tenants[0].IsPolicyIncomplete)
+			shards[1].refusesWrites = false
+			_, err = service.UpdateTenant(t.Context(), custody.TenantUpdate{TenantName: "acme"})
+			require.NoError(t, err)
+		}
+		require.ElementsMatch(t, update.Holds, shards[1].policies[ids.NewTenant("acme")].ListHolds())
+	}
+}
+
+func TestPagesHaveEachTenantOnceWithAllShards(t *testing.T) {
+	service, shards := newFakeService()
+	expectedCounts := map[ids.Tenant]int64{}
+	for index := range 300 {
+		id := ids.NewTenant(fmt.Sprint(index))
+		for _, holder := range shards[index%3:][:1+index%2*(2-index%3)] {
+			holder.policies[id] = &custody.Policy{TenantName: fmt.Sprint(index)}
+			expectedCounts[id]++
+		}
+	}
+	shards[0].policies[ids.AuditTenant] = nil
+	counts := map[ids.Tenant]int64{}
+	for cursor := []byte{}; cursor != nil; {
+		tenants, nextCursor, err := service.ListTenants(t.Context(), cursor)
+		require.NoError(t, err)
+		for _, tenant := range tenants {
+			require.NotContains(t, counts, tenant.ID)
+			counts[tenant.ID] = tenant.Usage.EnvelopeCount
+		}
+		cursor = nextCursor
+	}
+	require.Equal(t, expectedCounts, counts)
+}
+
+func TestMeterKeepsTheBytesOfUploadsThatItNoLongerLists(t *testing.T) {
+	m, now := &meter{}, time.Now()
+	uploads := make([]upload, 2*maxMeteredUploads)
+	for index := range uploads {
+		uploads[index] = upload{Hash: ids.Hash{byte(index), byte(index >> 8)}, Size: 10}
+	}
+	m.addUploads(uploads, now)
+	keys := m.listDueLookups(ids.Tenant{}, now)
+	m.recordLookups(keys, append(make([]bool, len(keys)-1), true), now)
+	byteCounts, uploadCount := m.sumUploads(now)
+	require.EqualValues(t, 10*(len(uploads)-1), byteCounts[custody.UploadWithoutEnvelope])
+	require.LessOrEqual(t, uploadCount, maxMeteredUploads)
+	byteCounts, _ = m.sumUploads(now.Add(time.Second))
+	require.Zero(t, byteCounts)
+}
