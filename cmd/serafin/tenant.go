@@ -15,7 +15,7 @@ import (
 
 func newTenantCommand() *cobra.Command {
 	command := &cobra.Command{Use: "tenant", Short: "List the usage of tenants, and set their retention, legal holds and quotas"}
-	flags := clusterclient.AddOperatorFlags(command, clusterclient.ClusterFlags|clusterclient.TokenFlags|clusterclient.RetryFlag)
+	flags := clusterclient.AddOperatorFlags(command, clusterclient.DirectoryFlag|clusterclient.TokenFlags|clusterclient.RetryFlag)
 	command.AddCommand(newTenantSetCommand(flags), newTenantListCommand(flags))
 	return command
 }

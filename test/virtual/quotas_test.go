@@ -40,7 +40,10 @@ func TestQuotaRefusesOnlyNewEnvelopes(t *testing.T) {
 				IdempotencyKey: key, Documents: []client.File{client.NewFile("policy.pdf", make([]byte, 5000))},
 				Rows: slices.Repeat([]client.BulkRow{{Parties: workload.NewParties(1)}}, 500),
 			}
-			return s.NewClient().SendBulk(t.Context(), bulk, func(result client.BulkResult) error { return result.Err })
+			return s.NewClient().SendBulk(t.Context(), bulk, func(result client.BulkResult) error {
+				require.Nil(t, result.Problem)
+				return nil
+			})
 		}
 		require.NoError(t, sendBulk("first"))
 		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(7000))})
