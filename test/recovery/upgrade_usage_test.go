@@ -3,6 +3,7 @@ package recovery
 import (
 	"encoding/json"
 	"fmt"
+	"os/exec"
 	"testing"
 
 	"serafin.example/store/client"
@@ -17,10 +18,10 @@ func TestUsageIncludesDataOfThePreviousRelease(t *testing.T) {
 	f.InjectFaults("stop a", "stop b", "stop witness", "start witness", "start a", "start b")
 	f.waitForCurrentVersion()
 	f.WaitUntil("the tenant is listed by name with all its data", func() error {
-		output, err := f.runCommand("tenant", "list", "--json")
+		output, err := exec.CommandContext(t.Context(), f.current, "tenant", "list", "--json", "--dir", f.Directory).CombinedOutput()
 		var tenant client.Tenant
 		if err == nil {
-			err = json.Unmarshal([]byte(output), &tenant)
+			err = json.Unmarshal(output, &tenant)
 		}
 		if err == nil && (tenant.Name != "demo" || tenant.EnvelopeCount != envelopeCount || tenant.FileBytes != envelopeCount*fileSize || tenant.IsUsageIncomplete) {
 			return fmt.Errorf("the list is %s", output)
