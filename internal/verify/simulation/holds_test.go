@@ -7,8 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/custody"
+	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -121,4 +125,43 @@ func (o *oracle) checkPurgeAgainstHolds(owner *site, key ids.EnvelopeKey) {
 			o.failCheck("holds prevent purges", "site %s purges %v under hold %v of %v", owner.id, keyDescription(key), hold.restriction, keyDescription(hold.subject))
 		}
 	}
+}
+
+func TestHoldThatReachesTheNewHomeAfterItsPurgeIsNeverShown(t *testing.T) {
+	runScript(t, func(t *testing.T, w scriptedWorld) {
+		sendToFormerHome := func(sent *shard.CustodyRequest) *request {
+			r := w.workload.newRequest(w.home, &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_CUSTODY, EnvelopeKey: w.key[:], Custody: sent})
+			r.deadline = w.now + recoveryTimeout // It outlasts the repeats of the lost shipments.
+			r.callLeader(r.operation)
+			return r
+		}
+		waitForHold := func(holder *site) {
+			w.waitUntil("hold", recoveryTimeout, func() string {
+				return describeIf(shard.ReadCustody(holder.getView().storage, w.key) == nil, "the hold is missing")
+			})
+		}
+		isShipment := func(call *shard.Call) bool { return call.Shipment != nil }
+		w.requireReceipt(t, w.home, w.workload.newWrite(w.key, &envelope.Request{Type: envelope.StepType_STEP_TYPE_VOID}, 0, false))
+		w.home.dropsCall = isShipment
+		placement := sendToFormerHome(&shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_PLACE_HOLD, HoldName: "case"})
+		waitForHold(w.home)
+		newWrongTakeover().inject(w.away, 2*time.Second)
+		w.waitUntil("takeover", recoveryTimeout, func() string {
+			protocol := w.away.getView().header.Protocol
+			return describeIf(protocol.IsDetached || !protocol.IsSkipping, "the new home is not attached and skipping")
+		})
+		w.away.dropsCall = isShipment
+		w.workload.sendOperation(w.away, shard.OperationKind_OPERATION_KIND_PURGE, w.key)
+		w.waitUntil("purge", recoveryTimeout, func() string { return describeIf(!w.isPurgeOrdered(w.key), "the new home has no purge") })
+		w.home.dropsCall = nil
+		waitForHold(w.away)
+		list := sendToFormerHome(&shard.CustodyRequest{})
+		w.advanceTime(time.Second)
+		w.away.dropsCall = nil
+		for _, r := range []*request{placement, list} {
+			require.EqualValues(t, problem.Purged, w.awaitResult(r).Problem.GetCode(), "%v", r)
+		}
+		w.awaitConvergence()
+		w.checkEqualRows()
+	})
 }
