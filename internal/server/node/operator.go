@@ -57,7 +57,6 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 		CountUncoveredFileGroups: n.files.Coverage.CountUncovered, GetTraffic: n.transport.GetTraffic,
 	})
 	options.Verifier, options.GetSealKeys, options.ObserveRequest = n.keys.GetVerifier(), n.keys.GetSealKeys, registry.ObserveRequest
-	options.Store = n.tenants.EnforceQuotas(options.Store)
 	options.RecordTenantName, options.Routes = n.tenants.RecordTenantName, append(options.Routes, adminapi.GetTenantRoute(n.tenants))
 	options.CheckDisks, options.NodeName = n.checkShardDisks, n.process.Self.String()
 	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), adminapi.GetMergeRoutes(n.merge)), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), diagnostics.NewStatusPageRoute())
