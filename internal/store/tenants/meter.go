@@ -81,7 +81,8 @@ func (s *Service) runMeasurement(tenant ids.Tenant, m *meter) error {
 	if err != nil {
 		return err
 	}
-	now, uploadCount := time.Now(), 0
+	var uploadCount int
+	now := time.Now()
 	status.UnreferencedBytes, uploadCount = m.sumUploads(now.Add(-s.options.FileGracePeriod))
 	if status.RefusesUploads() || uploadCount > maxMeteredUploads {
 		keys := m.listDueLookups(tenant, now)
