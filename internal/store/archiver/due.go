@@ -92,7 +92,14 @@ func (s *session) hasDueRows(rows shard.Reader, _ *shard.ArchiveState) bool {
 
 func (s *session) archiveDueEnvelopes(ctx context.Context) error {
 	return s.walkQueue(ctx, s.listDueRows, func(page []*shard.QueueRow) (firstFailure, err error) {
-		_, err = s.locateEnvelopes(ctx, getEnvelopeKeys(page), (*session).archiveEnvelope, func(results locateResults, change *shard.ArchiveChange) {
+		// A shard that owes files may have been reseeded, and so have bundles without locators.
+		locate := (*session).archiveEnvelope
+		_ = s.options.Shards.PeekShard(s.shard, func(rows shard.Reader) {
+			if shard.ReadHeader(rows).GetOwed().GetRecordCount() == 0 {
+				locate = (*session).archiveNewEnvelope
+			}
+		})
+		_, err = s.locateEnvelopes(ctx, getEnvelopeKeys(page), locate, func(results locateResults, change *shard.ArchiveChange) {
 			for _, row := range page {
 				switch result := results[ids.EnvelopeKey(row.EnvelopeKey)]; {
 				case result.err != nil:

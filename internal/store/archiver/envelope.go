@@ -118,7 +118,17 @@ func (s *session) archiveEnvelope(ctx context.Context, source *shard.ArchiveEnve
 	if complete := selectCompleteBundle(source, found); complete != nil {
 		return s.newLocator(complete.Name, complete.Size, complete.table), nil
 	}
-	return s.writeBundle(ctx, source.Key, found)
+	return s.writeBundle(ctx, source.Key, found, true)
+}
+
+// archiveNewEnvelope is archiveEnvelope without the listing, unless a file cannot be read or the write fails.
+func (s *session) archiveNewEnvelope(ctx context.Context, source *shard.ArchiveEnvelope) (*shard.Locator, error) {
+	if source.Locator == nil && source.TimeUnixMicro <= s.getDueTime() {
+		if locator, err := s.writeBundle(ctx, source.Key, nil, false); err == nil {
+			return locator, nil
+		}
+	}
+	return s.archiveEnvelope(ctx, source)
 }
 
 // adoptBundle is a locateFunc that needs neither the peer nor a write. Without a complete bundle it takes the largest, as damaged.
@@ -136,12 +146,12 @@ func (s *session) adoptBundle(ctx context.Context, source *shard.ArchiveEnvelope
 	return locator, nil
 }
 
-func (s *session) writeBundle(ctx context.Context, key ids.EnvelopeKey, found []foundBundle) (*shard.Locator, error) {
+func (s *session) writeBundle(ctx context.Context, key ids.EnvelopeKey, found []foundBundle, mayOmitLostFiles bool) (*shard.Locator, error) {
 	var source *shard.ArchiveEnvelope
 	if err := s.readShard(ctx, func(rows shard.Reader) { source = shard.ReadArchiveEnvelope(rows, key) }); err != nil || len(source.Files) == 0 {
 		return nil, err
 	}
-	built, err := s.buildBundle(ctx, source, found)
+	built, err := s.buildBundle(ctx, source, found, mayOmitLostFiles)
 	if err != nil {
 		return nil, err
 	}
@@ -153,8 +163,8 @@ func (s *session) writeBundle(ctx context.Context, key ids.EnvelopeKey, found []
 	return s.newLocator(built.Name, built.Size, built.Files), nil
 }
 
-// buildBundle leaves out a lost file, unless it is required.
-func (s *session) buildBundle(ctx context.Context, source *shard.ArchiveEnvelope, found []foundBundle) (*bundle.Bundle, error) {
+// buildBundle never omits a required file.
+func (s *session) buildBundle(ctx context.Context, source *shard.ArchiveEnvelope, found []foundBundle, mayOmitLostFiles bool) (*bundle.Bundle, error) {
 	record, err := (&shard.BundleRecord{Steps: source.Steps}).MarshalVT()
 	if err != nil {
 		return nil, err
@@ -183,7 +193,7 @@ func (s *session) buildBundle(ctx context.Context, source *shard.ArchiveEnvelope
 		}
 		built, err := bundle.Build(ctx, input)
 		lost, isLost := errors.AsType[*storeapi.LostFilesError](err)
-		if !isLost {
+		if !isLost || !mayOmitLostFiles {
 			return built, err
 		}
 		files = slices.DeleteFunc(files, func(file ids.FileInfo) bool {
