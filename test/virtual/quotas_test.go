@@ -106,3 +106,14 @@ func TestQuotaLimitsUnreferencedUploads(t *testing.T) {
 		s.WaitForSuccess("a1", s.NewUpload(history.NewFile(100)))
 	}, scenario.WithoutCleanup)
 }
+
+func TestRenewedUploadCountsAgainstTheQuota(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		upload := s.NewUpload(history.NewFile(custody.MinUploadAllowance + 1))
+		s.WaitForSuccess("a", upload)
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+		s.WaitForSuccess("a", upload)
+		time.Sleep(usageLag)
+		requireQuotaExceeded(t, s.SendOnce("a", upload))
+	}, scenario.WithoutCleanup, withOneShard)
+}

@@ -53,7 +53,7 @@ func TestReleasedHoldsAreBounded(t *testing.T) {
 }
 
 func TestCheckHoldName(t *testing.T) {
-	for _, name := range []string{"", ".", "..", "a/b", " a", "a\n", "a\x00b", "\xff", strings.Repeat("a", MaxHoldNameLength+1)} {
+	for _, name := range []string{"", ".", "..", "a/b", "a%2fb", " a", "a\n", "a\x00b", "\xff", strings.Repeat("a", MaxHoldNameLength+1)} {
 		require.NotNil(t, CheckHoldName(name), "%q", name)
 	}
 	for _, name := range []string{"2027-CV-0113", "Müller v. Acme, Inc.", "50% ?#", strings.Repeat("a", MaxHoldNameLength)} {

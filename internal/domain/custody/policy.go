@@ -28,12 +28,12 @@ const (
 	maxRevision = 1 << 62
 )
 
-// CheckHoldName returns nil if name can be a segment of a path.
+// CheckHoldName returns nil if name can be a segment of a path. The HTTP server does not decode a path with an encoded slash.
 func CheckHoldName(name string) *problem.Error {
 	if len(name) > MaxHoldNameLength || strings.Trim(name, ".") == "" || strings.TrimSpace(name) != name || !utf8.ValidString(name) ||
-		strings.ContainsFunc(name, func(r rune) bool { return r == '/' || unicode.IsControl(r) }) {
+		strings.ContainsFunc(name, func(r rune) bool { return r == '/' || unicode.IsControl(r) }) || strings.Contains(strings.ToUpper(name), "%2F") {
 		return problem.Errorf(problem.InvalidRequest,
-			"hold name %.80q must be 1 to %d bytes of UTF-8, not only dots, with no slash, control character or outer space", name, MaxHoldNameLength)
+			"hold name %.80q must be 1 to %d bytes of UTF-8, not only dots, with no slash (also as %%2F), control character or outer space", name, MaxHoldNameLength)
 	}
 	return nil
 }

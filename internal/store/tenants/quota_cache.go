@@ -37,7 +37,7 @@ type quotaRequest struct {
 	Uploads     []upload
 }
 
-// upload is a file that was new at this site.
+// upload is a stored file. A repeated one counts too, because it restarts the grace period.
 type upload struct {
 	Hash  ids.Hash
 	Size  int64

@@ -52,7 +52,7 @@ func (s quotaStore) PutFile(ctx context.Context, tenant ids.Tenant, content stor
 		return storeapi.FileReceipt{}, err
 	}
 	receipt, err := s.Store.PutFile(ctx, tenant, content)
-	if receipt.IsNew { // It may be stored despite an error.
+	if receipt.Size > 0 { // It may be stored despite an error.
 		s.service.addUpload(receipt.FileInfo, class)
 	}
 	return receipt, err
@@ -64,7 +64,7 @@ func (s quotaStore) StageFile(ctx context.Context, tenant ids.Tenant, target sto
 		return storeapi.StagedFile{}, err
 	}
 	staged, err := s.Store.StageFile(ctx, tenant, target, content)
-	if staged.IsNew {
+	if staged.Size > 0 {
 		s.service.addUpload(staged.FileInfo, class)
 	}
 	return staged, err

@@ -13,14 +13,10 @@ type holdOperations []*operation
 
 // getLastEffect returns the time after which a placement or a release cannot take effect on a later operation.
 func getLastEffect(o *operation) time.Duration {
-	switch {
-	case o.Holds.ConditionEnd != 0:
-		return o.Holds.ConditionEnd
-	case o.IsRetryable():
+	if o.IsRetryable() {
 		return history.Forever
-	default:
-		return o.End
 	}
+	return o.End
 }
 
 // listProvenHolds returns the names that were in force at some moment of o.
@@ -36,7 +32,9 @@ func (h holdOperations) findLastingHold(endTime time.Duration, isRelevant func(p
 	for _, proof := range h {
 		for _, name := range listProvenHolds(proof) {
 			mayRelease := func(o *operation) bool {
-				return o.Kind == history.ReleaseHold && o.Holds.Name == name && o.MayHaveApplied() && o.Start <= endTime && getLastEffect(o) >= proof.Start
+				// A list may show a placement from before the condition.
+				isPlacedAfterCondition := proof.Kind == history.PlaceHold && o.Holds.ConditionEnd != 0 && o.Holds.ConditionEnd < proof.Start
+				return o.Kind == history.ReleaseHold && o.Holds.Name == name && o.MayHaveApplied() && !isPlacedAfterCondition && o.Start <= endTime && getLastEffect(o) >= proof.Start
 			}
 			if isRelevant(proof, name) && !slices.ContainsFunc(h, mayRelease) {
 				return proof

@@ -56,3 +56,11 @@ func releaseHoldsAndPurge(b *builder, _ *operation) {
 	b.listHolds("case")
 	b.purgeEnvelope()
 }
+
+func listHoldsAfterCondition(b *builder, _ *operation) {
+	b.changeHold(history.PlaceHold, testID)
+	condition := b.listHolds("case")
+	b.listHolds("case")
+	b.changeHold(history.ReleaseHold, testID).Holds.ConditionEnd = condition.End
+	b.listHolds()
+}

@@ -11,6 +11,7 @@ import (
 // legalHistories look wrong, but are allowed.
 var legalHistories = []historyCase{
 	{"purge after unanswered releases", releaseHoldsAndPurge},
+	{"list between a release and its condition", listHoldsAfterCondition},
 	{"whole life of an envelope", func(b *builder, create *operation) {
 		b.rejectAction(b.newRequest(client.StepSign, "p2"), client.CodeInvalidTransition)
 		setError(b.purgeEnvelope(), client.CodeInvalidTransition)
