@@ -244,6 +244,22 @@ groups:
           summary: "A token in use expires soon. serafin status names it."
           runbook: runbook.md#expiry
 
+      - alert: SerafinBackupOld
+        expr: min(serafin_backup_age_seconds and serafin_backup_timestamp_seconds > 0) > 300
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last complete backup began over five minutes ago."
+          runbook: runbook.md#backup
+
+      - alert: SerafinRestoring
+        expr: max(serafin_restoring) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A full restore from a backup is unfinished, so creates and purges fail."
+          runbook: runbook.md#backup
+
       - alert: SerafinArchiveAwaited
         expr: max by (site) (serafin_archive_awaited) == 1
         for: 1m

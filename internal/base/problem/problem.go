@@ -64,6 +64,8 @@ const (
 	ReasonForked Reason = "forked"
 	// ReasonEnvelopeMissing means that the store issued the envelope's id, but no disk in use holds the envelope.
 	ReasonEnvelopeMissing Reason = "envelope_missing"
+	// ReasonRestoring means that a full restore from a backup is unfinished.
+	ReasonRestoring Reason = "restoring"
 	// ReasonInternal means an unclassified error.
 	ReasonInternal Reason = "internal"
 )

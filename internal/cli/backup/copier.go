@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -31,6 +32,7 @@ type envelopeCopier struct {
 	// storedPolicies spares the repository a read for each shard's copy of a tenant's policy.
 	storedPolicies *lru.Cache[ids.EnvelopeKey, *custody.Policy]
 	policyMutexes  [maxActiveShardCount]syncutil.ChannelMutex
+	newPolicyCount atomic.Int64
 }
 
 func newEnvelopeCopier(session Session, progress *progress, sharing *sharingDetector, isRepair bool) *envelopeCopier {
@@ -48,9 +50,12 @@ func (c *envelopeCopier) copyPolicy(ctx context.Context, subject ids.EnvelopeKey
 	if stored.Includes(live) {
 		return nil
 	}
-	isChanged, err := c.Repository.JoinPolicy(ctx, subject, live, c.isRepair)
+	isChanged, isNew, err := c.Repository.JoinPolicy(ctx, subject, live, c.isRepair)
 	if err != nil {
 		return suggestRepair(err)
+	}
+	if isNew {
+		c.newPolicyCount.Add(1)
 	}
 	if c.storedPolicies.Add(subject, custody.Join(stored, live)); isChanged {
 		c.progress.countOutcome(OutcomePolicies)

@@ -98,7 +98,7 @@ func (p *pruner) isPruneDue(ctx context.Context, entry repository.Entry, maxPurg
 	return err == nil, err
 }
 
-// pruneHolds deletes the policies of the envelopes of which only the tombstone remains.
+// pruneHolds clears the policies of the envelopes of which only the tombstone remains.
 func (p *pruner) pruneHolds(ctx context.Context) error {
 	p.setStage("Pruning holds")
 	return visitConcurrently(ctx, p.Concurrency, p.Repository.ListPolicySubjects(ctx, nil), func(ctx context.Context, subject ids.EnvelopeKey) error {
@@ -106,7 +106,7 @@ func (p *pruner) pruneHolds(ctx context.Context) error {
 		if err != nil || !entry.HasTombstone || len(entry.Bundles) > 0 {
 			return err
 		}
-		return p.Repository.DeletePolicy(ctx, subject)
+		return p.Repository.ClearPolicy(ctx, subject)
 	})
 }
 

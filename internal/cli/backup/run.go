@@ -95,6 +95,9 @@ func (s Session) runPass(ctx context.Context, options RunOptions, sharing *shari
 		return r.finishReport(err)
 	}
 	err := r.backUpShards(ctx)
+	if r.checkpoint.MinPolicyCount += r.copier.newPolicyCount.Load(); err == nil && (options.IsFull || options.IsRepair) {
+		r.checkpoint.MinPolicyCount, err = s.Repository.CountPolicySubjects(ctx)
+	}
 	isComplete := err == nil && !r.isIncomplete.Load()
 	if isComplete {
 		r.checkpoint.CompleteTime = r.startTime

@@ -90,6 +90,14 @@ func (c *catalog) verifySelection(ctx context.Context, selection Selection, veri
 			c.reportProblem(fmt.Errorf("%w: shard %d has objects of %d envelopes, but runs have stored %d", repository.ErrDamaged, shard, count, checkpoint.Shards[shard].MinEntryCount))
 		}
 	}
+	if checkpoint != nil && selection.isAll() {
+		count, err := c.Repository.CountPolicySubjects(ctx)
+		if err != nil {
+			return nil, err
+		} else if count < checkpoint.MinPolicyCount {
+			c.reportProblem(fmt.Errorf("%w: it has %d policies, but runs have stored %d", repository.ErrDamaged, count, checkpoint.MinPolicyCount))
+		}
+	}
 	return checkpoint, c.verifyPolicies(ctx, selection)
 }
 

@@ -75,6 +75,7 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 	slices.SortFunc(report.HaltedShards, func(a, b HaltedShard) int { return cmp.Compare(a.Shard, b.Shard) })
 	report.ShardDoubt = describeFirstDoubt(conditions)
 	report.MergeReport = SumMergeReports(own.Nodes...)
+	report.BackupReport = combineBackupReports(own.Nodes)
 	report.Archive = sumArchiveStatuses(own.Nodes, shardCount)
 	report.Owed = Backlog{Records: status.RecordsOwed, Files: status.FilesOwed, Bytes: status.BytesOwed}
 	report.hasFileBacklog = slices.ContainsFunc(conditions, func(condition shard.Condition) bool {

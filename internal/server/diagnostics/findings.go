@@ -85,6 +85,7 @@ func listClusterFindings(report *Report) []Finding {
 	}
 	findings.addProgramFindings(report)
 	findings.addMergeFindings(report)
+	findings.addRestoreFinding(report)
 	return findings.sortBySeverity()
 }
 

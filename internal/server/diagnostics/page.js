@@ -122,6 +122,7 @@ function renderSite(site, report) {
       ["Files stored", formatNumber(site.files_stored)],
       ["Under-replicated", site.under_replicated === 0 ? "nothing" : `${formatNumber(site.under_replicated)} shards and file groups`],
       site.moving_shards + site.moving_file_groups > 0 && ["Moving", `${formatCount(site.moving_shards, "shard")}, ${formatCount(site.moving_file_groups, "file group")}`],
+      ["Last complete backup", site.backup_time ? `${formatDuration(site.backup_age_seconds)} ago` : "none"],
       ["Cleanup rounds", formatNumber(site.gc_rounds_completed)],
     ]),
     ...(site.archive?.attachment ? renderFacts("Archive", describeArchive(site.archive)) : []),

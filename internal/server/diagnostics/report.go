@@ -73,6 +73,7 @@ type SiteReport struct {
 	MovingFileGroups  int    `json:"moving_file_groups"`
 	GCRoundsCompleted uint64 `json:"gc_rounds_completed"`
 	MergeReport
+	BackupReport
 
 	// hasFileBacklog can be true while Owed.Files is 0, which counts only the file references that are marked as new.
 	hasFileBacklog bool

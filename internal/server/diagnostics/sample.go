@@ -33,7 +33,8 @@ type NodeSample struct {
 	IsLostFileReferenced bool
 	KeyChangeDigest      uint64
 	// Audit is nil unless the node leads the site map.
-	Audit *audit.Status
+	Audit  *audit.Status
+	Backup BackupReport
 	// Archive is nil if the site has none.
 	Archive *archiveapi.Status
 	// WitnessCertificates is nil unless the witness has answered.
@@ -101,6 +102,7 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 	sample.WitnessCertificates, sample.ExpiringTokens = <-witnessCertificates, options.ListExpiringTokens()
 	s.sampleHealth(sample)
 	sample.Audit = options.GetAuditStatus()
+	sample.Backup = s.sampleBackup()
 	sample.Archive = options.GetArchiveStatus()
 	sample.LostFiles, sample.IsLostFileReferenced = options.Files.Losses.ListLostFiles()
 	for _, node := range siteMap.GetNodes() {

@@ -79,7 +79,10 @@ type Options struct {
 	CountDivergedReplicas func() int64
 	GetAuditStatus        func() *audit.Status
 	GetArchiveStatus      func() *archiveapi.Status
-	GetAgreedTime         func() time.Time
+
+	GetRestoringRepositoryID func() string
+
+	GetAgreedTime func() time.Time
 }
 
 // Service works only on request, so it costs nothing while no operator is looking.

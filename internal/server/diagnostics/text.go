@@ -45,6 +45,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeRow("Catch-up rate", formatRate)
 	writeRow("Time left", formatTimeLeft)
 	writeRow("Files stored", func(s *SiteReport) string { return strconv.FormatInt(s.FilesStored, 10) })
+	writeRow("Last complete backup", formatBackupAge)
 	writeRow("Archive", formatArchive)
 	writeRow("Under-replicated", func(s *SiteReport) string { return fmt.Sprintf("%d shards and file groups", s.UnderReplicated) })
 	writeRow("Moving", func(s *SiteReport) string {

@@ -81,6 +81,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	audited := cmp.Or(sample.Audit, &audit.Status{})
 	emitGauge("audit_unavailable_files", "Referenced files that no live node of the site holds. 0 unless this node leads the site map.", float64(audited.MissingFileCount))
 	emitGauge("audit_end_timestamp_seconds", "End of the last audit of references. 0 unless this node leads the site map.", float64(max(audited.EndTime.Unix(), 0)))
+	emitBackupGauges(sample.Backup, emitGauge)
 	emitArchiveGauges(sample.Archive, emitGauge)
 	merges := diagnostics.SumMergeReports(sample)
 	emitGauge("quarantined_replicas", "Unmerged or damaged replicas in this node's quarantine.", float64(merges.Quarantine.UnmergedCount+merges.Quarantine.DamagedCount))

@@ -44,7 +44,7 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	diagnosis := diagnostics.New(diagnostics.Options{
 		ShardCount: n.process.ShardCount, FS: n.environment.FS, DataDirectory: n.dataDirectory, Transport: n.transport, Liveness: n.liveness, Health: n.health, Members: n.members,
 		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Merge: n.merge, Store: options.Store,
-		GetKeyChangeCount: n.keys.GetChangeCount, GetKeyChangeDigest: n.keys.GetChangeDigest,
+		GetKeyChangeCount: n.keys.GetChangeCount, GetKeyChangeDigest: n.keys.GetChangeDigest, GetRestoringRepositoryID: n.keys.GetRestoringRepositoryID,
 		CountDivergedReplicas: n.raft.CountDivergedReplicas,
 		GetArchiveStatus:      n.archiver.GetStatus,
 		GetAuditStatus:        n.auditor.Load().GetStatus,

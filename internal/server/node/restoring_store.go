@@ -80,3 +80,19 @@ func (s restoringStore) ListEnvelopes(ctx context.Context, tenant ids.Tenant, qu
 	page.IsComplete = page.IsComplete && (!wasRestoring || tenant == ids.AuditTenant)
 	return page, err
 }
+
+func (s restoringStore) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string) error {
+	wasRestoring := s.isRestoring()
+	return hideAbsence(wasRestoring, s.Store.PlaceHold(ctx, key, name))
+}
+
+func (s restoringStore) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, name string, seenRevision int64) error {
+	wasRestoring := s.isRestoring()
+	return hideAbsence(wasRestoring, s.Store.ReleaseHold(ctx, key, name, seenRevision))
+}
+
+func (s restoringStore) ListHolds(ctx context.Context, key ids.EnvelopeKey) (storeapi.Holds, error) {
+	wasRestoring := s.isRestoring()
+	holds, err := s.Store.ListHolds(ctx, key)
+	return holds, hideAbsence(wasRestoring, err)
+}

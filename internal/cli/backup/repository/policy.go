@@ -55,12 +55,16 @@ func (r *Repository) ReadPolicy(ctx context.Context, subject ids.EnvelopeKey) (*
 }
 
 // JoinPolicy adds the placements and releases of live. Damaged objects are an error unless replacesDamage is set.
-func (r *Repository) JoinPolicy(ctx context.Context, subject ids.EnvelopeKey, live *custody.Policy, replacesDamage bool) (isChanged bool, err error) {
+func (r *Repository) JoinPolicy(ctx context.Context, subject ids.EnvelopeKey, live *custody.Policy, replacesDamage bool) (isChanged, isNew bool, err error) {
 	stored, objectKeys, err := r.readPolicyObjects(ctx, subject)
 	if err == nil && stored.Includes(live) || err != nil && (!replacesDamage || !errors.Is(err, ErrDamaged)) {
-		return false, err
+		return false, false, err
 	}
-	encoded, err := (&backupapi.ScanItem{EnvelopeKey: subject[:], Policy: custody.Join(stored, live)}).MarshalVT()
+	return true, len(objectKeys) == 0, r.replacePolicyObjects(ctx, subject, custody.Join(stored, live), objectKeys)
+}
+
+func (r *Repository) replacePolicyObjects(ctx context.Context, subject ids.EnvelopeKey, policy *custody.Policy, objectKeys []string) error {
+	encoded, err := (&backupapi.ScanItem{EnvelopeKey: subject[:], Policy: policy}).MarshalVT()
 	if err == nil {
 		err = r.putBytes(ctx, getPolicyPrefix(subject)+rand.Text(), encoded)
 	}
@@ -69,12 +73,16 @@ func (r *Repository) JoinPolicy(ctx context.Context, subject ids.EnvelopeKey, li
 			err = r.eraseObjects(ctx, objectKey)
 		}
 	}
-	return err == nil, err
+	return err
 }
 
-// DeletePolicy is part of pruning a purged envelope, because the name of a hold may be personal data.
-func (r *Repository) DeletePolicy(ctx context.Context, subject ids.EnvelopeKey) error {
-	return r.eraseObjects(ctx, getPolicyPrefix(subject))
+// ClearPolicy is part of pruning a purged envelope, because the name of a hold may be personal data. An empty policy remains.
+func (r *Repository) ClearPolicy(ctx context.Context, subject ids.EnvelopeKey) error {
+	stored, objectKeys, err := r.readPolicyObjects(ctx, subject)
+	if !errors.Is(err, ErrDamaged) && stored.SizeVT() == 0 {
+		return err
+	}
+	return r.replacePolicyObjects(ctx, subject, &custody.Policy{}, objectKeys)
 }
 
 // ListPolicySubjects yields the subjects that start with keyPrefix. It ends after an error.
@@ -90,4 +98,15 @@ func (r *Repository) ListPolicySubjects(ctx context.Context, keyPrefix []byte) i
 			}
 		}
 	}
+}
+
+// CountPolicySubjects lists all policies.
+func (r *Repository) CountPolicySubjects(ctx context.Context) (count int64, _ error) {
+	for _, err := range r.ListPolicySubjects(ctx, nil) {
+		if err != nil {
+			return 0, err
+		}
+		count++
+	}
+	return count, nil
 }

@@ -29,6 +29,8 @@ type Source struct {
 type Checkpoint struct {
 	// Shards is indexed by shard.
 	Shards []ShardCheckpoint `json:"shards"`
+	// MinPolicyCount reveals deleted policies, because a subject that has one always keeps one.
+	MinPolicyCount int64 `json:"min_policy_count,omitempty"`
 	// CompleteTime is when the last complete run began.
 	CompleteTime time.Time `json:"complete_time,omitzero"`
 }
