@@ -26,7 +26,7 @@ const (
 	WeightMaintenance       WorkWeight = 4
 	WeightCompactionBacklog WorkWeight = 2
 	// WeightArchive is for the batches of the archiver, of which a node runs one at a time.
-	WeightArchive WorkWeight = 2
+	WeightArchive WorkWeight = 1
 	// WeightAudit is for the audit of references, whose pages occupy all nodes of a site at once.
 	WeightAudit WorkWeight = 16
 )
