@@ -1,0 +1,46 @@
+# The archive
+
+## Problem
+
+Seven years of contracts are 4 billion envelopes. Every version of a PDF was stored three times per site: 16 times the final PDF for the three versions of the
+workload `signed` (measured), and about 25 times for five. That is 115 to 500 TB on each of 2 x 40 machines, with repair and scrub working file by file.
+
+## Options
+
+| Option | Bytes over both sites, per final PDF of `signed` | Verdict |
+| --- | --- | --- |
+| Three copies of each version | 16.0, measured | The limit of the design |
+| [Stored deltas](derived-storage.md), built in `423ab7f` | 6.7: its measured 2.52 per byte of all versions, times 2.67 | It cannot go below 6. One file depends on another in a different group, which changed the rules of cleanup, lookups and repair. The number of files per node stays |
+| Erasure coding of our own, 4+2 | 8.0 per version, or 3.0 with deltas too; computed, not built | Needs stripes, their repair, rebalancing, deletion inside a stripe and many disks per machine, and at least six nodes per site |
+| One bundle per envelope in an object store | 3.3, measured on MinIO 4+2 | Chosen. Prefixes stay inside one object, so nothing depends on anything else and a purge deletes whole objects. The price is a second system to run |
+
+## Decisions
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| When does a shard maintain the due index? | Once it has adopted an archive. A backfill covers earlier envelopes, so one path serves the upgrade, a first attachment, a replaced archive and a reseeding | Always: a row per envelope for good in a cluster without an archive |
+| Who deletes a due row? | Only the archiver, which reads the envelope again | Every path that removes a step |
+| What happens to the locator of a damaged bundle? | It stays, with a mark | Deleting it, as first designed: the intact files of that bundle could no longer be found |
+| May a locator be replaced? | By compare-and-set, and only by a bundle with every listed file that any of the envelope's bundles contains | "The last writer wins": a late leader can omit a file that has become shared, and that was evicted on the first bundle |
+| What does the drain do while the archive fails? | It takes only the peer's hot copies | Waiting blocks an ordinary catch-up. Promoting fills the hot tier after a reseeding |
+| How does a wiped site know that it had an archive? | Each shard commits the id that its peer reports, and returns it with the seeding | Refusing every declaration after a rebuild, which breaks clusters without an archive. A flag instead of the id, which an unmounted directory with a new identity would satisfy |
+| What does a declaration wait for? | All shards search the archive for their owed envelopes first | Each shard by itself: the document of an open envelope may be only in a bundle of another shard, which has no locator yet |
+| Is a read error damage? | In the scrub, if it repeats while `identity` can be read. The mark only causes a rewrite | "Only wrong bytes": one object that the store cannot reconstruct would stop the pass for good |
+
+## Measurements
+
+`scripts/measure-archive`, 2,400 envelopes and 300 actions/s, on one 32-core machine, three alternating runs. The weight is that of the archiver in the background budget.
+
+| Setup | Weight | Envelopes/s per site | p99 during the backlog, over p99 before it |
+| --- | --- | --- | --- |
+| 2 x 8 nodes, all in memory | 2 | 263, 473, 465 | 2.2, 1.3, 1.7 |
+| The same | 1 | 506, 512, 509 | 1.6, 1.4, 1.4 |
+| 2 x 3 nodes, all on one disk | 2 | 79, 110, 81 | Unusable: 1.2 to 2.0 s before it |
+| The same | 1 | No run finished in time | 5.3, 11.8; the third found the disk full |
+
+Weight 1 is in use. We expected the pauses of weight 2 to protect the p99, but they follow whole batches, and a request inside a batch is as slow as before.
+The target of 1.1 times the p99 holds while envelopes are archived as they end (1.01 to 1.05), and is missed during a backlog. The machine also ran both MinIO servers,
+so the run cannot say how much of that is theirs. The first runs, on one disk, measured the writeback of the 25 GB that had just been written.
+
+The first version listed an envelope's prefix before each write, in case a bundle had survived. It now does so only if the shard owes files, the envelope had a locator, or the
+direct attempt has failed. That gain was not measured by itself.
