@@ -97,10 +97,7 @@ func (c *Client) sendUpload(ctx context.Context, envelopeID string, file File) (
 	if err != nil {
 		return FileReceipt{}, nil, err
 	}
-	upload := &call{method: http.MethodPut, path: getFilePath(file.SHA256), body: body, fileHash: &file.SHA256}
-	if envelopeID != "" {
-		upload.query = "envelope=" + url.QueryEscape(envelopeID)
-	}
+	upload := &call{method: http.MethodPut, path: getFilePath(file.SHA256), body: body, fileHash: &file.SHA256, query: encodeEnvelopeHint(envelopeID)}
 	receipt, err := sendForJSON[FileReceipt](ctx, c, upload)
 	if err != nil {
 		return FileReceipt{}, nil, err
@@ -131,6 +128,13 @@ func checkFileReceipt(receipt FileReceipt, sentHash Hash, sentSize int64) error 
 	return nil
 }
 
+func encodeEnvelopeHint(envelopeID string) (query string) {
+	if envelopeID == "" {
+		return ""
+	}
+	return "envelope=" + url.QueryEscape(envelopeID)
+}
+
 // GetFileSize returns the size of a stored file.
 func (c *Client) GetFileSize(ctx context.Context, fileHash Hash) (int64, error) {
 	var size int64
@@ -149,7 +153,13 @@ func (c *Client) GetFileSize(ctx context.Context, fileHash Hash) (int64, error) 
 // interrupted download resumes at its offset. The hash is verified at the end, so the caller must
 // discard what was written if there is an error.
 func (c *Client) DownloadFile(ctx context.Context, fileHash Hash, destination io.Writer) (int64, error) {
-	download := &download{destination: destination, hasher: newPipelinedHasher(), length: -1}
+	return c.DownloadFileOfEnvelope(ctx, "", fileHash, destination)
+}
+
+// DownloadFileOfEnvelope is DownloadFile with a hint, unless envelopeID is empty. If that envelope lists the file and is
+// archived, the store finds the file without a search.
+func (c *Client) DownloadFileOfEnvelope(ctx context.Context, envelopeID string, fileHash Hash, destination io.Writer) (int64, error) {
+	download := &download{envelopeID: envelopeID, destination: destination, hasher: newPipelinedHasher(), length: -1}
 	if err := c.runDownload(ctx, fileHash, download); err != nil {
 		return download.byteCount, err
 	}
@@ -162,16 +172,21 @@ func (c *Client) DownloadFile(ctx context.Context, fileHash Hash, destination io
 // DownloadRange streams length bytes from offset, or fewer if the file ends first, and returns
 // their number. A part of a file cannot be verified against its hash.
 func (c *Client) DownloadRange(ctx context.Context, fileHash Hash, offset, length int64, destination io.Writer) (int64, error) {
+	return c.DownloadRangeOfEnvelope(ctx, "", fileHash, offset, length, destination)
+}
+
+// DownloadRangeOfEnvelope is DownloadRange with the hint of DownloadFileOfEnvelope.
+func (c *Client) DownloadRangeOfEnvelope(ctx context.Context, envelopeID string, fileHash Hash, offset, length int64, destination io.Writer) (int64, error) {
 	if offset < 0 || length <= 0 || offset+length < 0 {
 		return 0, fmt.Errorf("range with offset %d and length %d is invalid", offset, length)
 	}
-	download := &download{destination: destination, offset: offset, length: length}
+	download := &download{envelopeID: envelopeID, destination: destination, offset: offset, length: length}
 	err := c.runDownload(ctx, fileHash, download)
 	return download.byteCount, err
 }
 
 func (c *Client) runDownload(ctx context.Context, fileHash Hash, download *download) error {
-	request := &call{method: http.MethodGet, path: getFilePath(fileHash), fileHash: &fileHash, getRange: download.getRange}
+	request := &call{method: http.MethodGet, path: getFilePath(fileHash), fileHash: &fileHash, getRange: download.getRange, query: encodeEnvelopeHint(download.envelopeID)}
 	request.handleResponse = func(response *http.Response) error {
 		if download.getRange() != "" {
 			contentRange, position := response.Header.Get("Content-Range"), download.offset+download.byteCount
@@ -196,6 +211,7 @@ func (c *Client) runDownload(ctx context.Context, fileHash Hash, download *downl
 
 // download is the position of a download across attempts.
 type download struct {
+	envelopeID  string
 	destination io.Writer
 	hasher      *pipelinedHasher // nil for a range
 	offset      int64

@@ -24,8 +24,8 @@ func (s Session) newFileProgressBar(files []export.File) *progressBar {
 	return newProgressBar(s.notes, totalSize, "bytes")
 }
 
-func (s Session) copyFile(ctx context.Context, file export.File, destination io.Writer, bar *progressBar) error {
-	_, err := s.Client.DownloadFile(ctx, file.SHA256, io.MultiWriter(destination, bar))
+func (s Session) copyFile(ctx context.Context, envelopeID string, file export.File, destination io.Writer, bar *progressBar) error {
+	_, err := s.Client.DownloadFileOfEnvelope(ctx, envelopeID, file.SHA256, io.MultiWriter(destination, bar))
 	return err
 }
 
@@ -58,7 +58,7 @@ func (s Session) DownloadFiles(ctx context.Context, envelopeID, outputDirectory 
 			bar.addProgress(file.Size)
 			return result, nil
 		}
-		err := createFile(result.Path, func(output io.Writer) error { return s.copyFile(ctx, file, output, bar) })
+		err := createFile(result.Path, func(output io.Writer) error { return s.copyFile(ctx, envelopeID, file, output, bar) })
 		if err != nil && hasContent(result.Path, file) {
 			return result, nil // A concurrent command has written the same file.
 		}

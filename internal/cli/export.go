@@ -40,7 +40,7 @@ func (s Session) ExportEnvelope(ctx context.Context, envelopeID, outputPath stri
 	files := export.ListFiles(record)
 	bar := s.newFileProgressBar(files)
 	err = createFile(outputPath, func(output io.Writer) error {
-		takeContent, stopPrefetching := iter.Pull2(s.prefetchFiles(ctx, files, bar))
+		takeContent, stopPrefetching := iter.Pull2(s.prefetchFiles(ctx, envelopeID, files, bar))
 		defer stopPrefetching()
 		return export.WriteExport(output, record, keys, func(file export.File, entry io.Writer) error {
 			content, err, _ := takeContent()
@@ -48,7 +48,7 @@ func (s Session) ExportEnvelope(ctx context.Context, envelopeID, outputPath stri
 			case err != nil:
 				return err
 			case content == nil:
-				return s.copyFile(ctx, file, entry, bar)
+				return s.copyFile(ctx, envelopeID, file, entry, bar)
 			}
 			_, err = content.WriteTo(entry)
 			return err
@@ -68,14 +68,14 @@ func (s Session) ExportEnvelope(ctx context.Context, envelopeID, outputPath stri
 }
 
 // prefetchFiles yields the content of each file, or nil for one that is too large to hold in memory.
-func (s Session) prefetchFiles(ctx context.Context, files []export.File, bar *progressBar) iter.Seq2[*bytes.Buffer, error] {
+func (s Session) prefetchFiles(ctx context.Context, envelopeID string, files []export.File, bar *progressBar) iter.Seq2[*bytes.Buffer, error] {
 	const maxPrefetchSize = 1 << 20
 	return mapConcurrently(ctx, files, func(ctx context.Context, file export.File) (*bytes.Buffer, error) {
 		if file.Size < 0 || file.Size > maxPrefetchSize {
 			return nil, nil
 		}
 		content := bytes.NewBuffer(make([]byte, 0, file.Size))
-		return content, s.copyFile(ctx, file, content, bar)
+		return content, s.copyFile(ctx, envelopeID, file, content, bar)
 	})
 }
 

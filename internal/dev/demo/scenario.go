@@ -191,7 +191,7 @@ func (s *scenario) compareSite(ctx context.Context, api *client.Client) error {
 	}
 	for hash, expected := range s.contents {
 		var actual bytes.Buffer
-		if _, err := api.DownloadFile(ctx, hash, &actual); err != nil {
+		if _, err := api.DownloadFileOfEnvelope(ctx, s.envelopeID, hash, &actual); err != nil {
 			return err
 		}
 		if !bytes.Equal(actual.Bytes(), expected) {

@@ -24,3 +24,12 @@ type DrainFailure struct {
 	// that needs no proof that this site lacks the file.
 	IsAbsentAtPeer bool
 }
+
+// ArchiveFailureError replaces LostFilesError if an archive that cannot be read may hold one of Files.
+type ArchiveFailureError struct{ Files []ids.FileInfo }
+
+func (e *ArchiveFailureError) Error() string { return e.Unwrap().Error() }
+
+func (e *ArchiveFailureError) Unwrap() error {
+	return problem.Unavailablef(problem.ReasonFileUnavailable, "no archive delivers file %s at present", e.Files[0].Key.GetHash())
+}

@@ -18,10 +18,17 @@ const methodWasCollected = transport.MethodBlobWasCollected
 // cleanupState is the Service's part of file cleanup and of the scrub.
 type cleanupState struct {
 	collected collectedSet
+	// evicted serves only the comparison between the sites. Unlike collected, it does not say that a file has ceased to exist.
+	evicted   collectedSet
 	lostFiles lostFileSet
 	losses    lossTable
 
 	peerCandidates peerCandidateSet
+}
+
+// listUnneededKeys returns the latest files of group whose hot copies this site does not need.
+func (c *cleanupState) listUnneededKeys(group ids.FileGroup) []ids.FileKey {
+	return append(c.collected.listKeys(group), c.evicted.listKeys(group)...)
 }
 
 func (s *Service) startCleanup() error {
@@ -37,12 +44,21 @@ func (s *Service) startCleanup() error {
 
 // DeleteFiles is pack.Store.DeleteFiles for files that no envelope references.
 func (r *LocalReplica) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondition) (isDeleted []bool, err error) {
+	return r.deleteCopies(keys, condition, &r.cleanup.collected)
+}
+
+// EvictFiles is pack.Store.DeleteFiles for files that this site's archive holds.
+func (r *LocalReplica) EvictFiles(keys []ids.FileKey, condition pack.DeleteCondition) (isDeleted []bool, err error) {
+	return r.deleteCopies(keys, condition, &r.cleanup.evicted)
+}
+
+func (r *LocalReplica) deleteCopies(keys []ids.FileKey, condition pack.DeleteCondition, deleted *collectedSet) (isDeleted []bool, err error) {
 	isDeleted, err = r.options.Packs.DeleteFiles(keys, condition)
 	for index, key := range keys {
 		r.localPins.removeFile(key)
 		r.quorum.sitePins.removeFile(key)
 		if err == nil && isDeleted[index] {
-			r.cleanup.collected.addKey(key)
+			deleted.addKey(key)
 			continue
 		}
 		// The other replicas may have deleted a file that is in use again.

@@ -150,7 +150,7 @@ func (s comparisonServer) compareLocally(query *GroupQuery, isRoutine bool, diff
 		return s.listBuckets(group, ids.FileKey(query.ListStart), difference)
 	}
 	if difference.Buckets != 0 && len(local) > 1 {
-		difference.CollectedKeys = ids.JoinFileKeys(s.cleanup.collected.listKeys(group))
+		difference.CollectedKeys = ids.JoinFileKeys(s.cleanup.listUnneededKeys(group))
 	}
 	return nil
 }

@@ -233,3 +233,7 @@ func TestFileThatThePeerSiteHasCollectedIsACandidateOfTheNextRound(t *testing.T)
 	require.Empty(t, listCandidates(firstCutoff), "the round began before the comparison")
 	require.Equal(t, []ids.FileKey{expired.Key}, listCandidates(node.packs.GetTime().Add(-gracePeriod)))
 }
+
+func (*testRecords) FindEvictable(_ context.Context, keys []ids.FileKey) ([]bool, error) {
+	return make([]bool, len(keys)), nil
+}

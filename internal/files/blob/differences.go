@@ -24,6 +24,8 @@ type missingFile struct {
 	isGroupCovered bool
 	// atPeer is what the copies at the peer site show.
 	atPeer existence
+	// isEvictable is the result of Records.FindEvictable.
+	isEvictable bool
 }
 
 type remedy uint8
@@ -36,10 +38,16 @@ const (
 	remedyOwe
 	// remedyDefer leaves the file to a later pass. A copy would count as an upload of a file that may have been deleted.
 	remedyDefer
+	// remedyKeepEvicted leaves the file to this site's archive.
+	remedyKeepEvicted
 )
 
 func (f missingFile) chooseRemedy(gracePeriod time.Duration) remedy {
 	switch {
+	case f.isEvictable && f.age >= gracePeriod:
+		return remedyKeepEvicted
+	case f.isEvictable:
+		return remedyDefer // After a purge, only a hot copy would keep a recent upload.
 	case !f.isReferenced && (f.age >= gracePeriod || f.atPeer == existenceDeleted):
 		return remedyCollect
 	case !f.isReferenced && f.atPeer == existenceUncertain:
@@ -114,7 +122,17 @@ func (c *comparer) obtainFiles(ctx context.Context, group ids.FileGroup, files [
 	if len(missing) < len(files) {
 		c.groups.markStale(group)
 	}
-	byRemedy := c.chooseRemedies(ctx, group, missing)
+	isEvictable := make([]bool, len(missing))
+	if c.hasArchive() {
+		// A guess would copy evicted files back whenever a shard is silent.
+		if isEvictable, err = c.records.FindEvictable(ctx, getListedKeys(missing)); err != nil {
+			return 0, err
+		}
+	}
+	byRemedy := c.chooseRemedies(ctx, group, missing, isEvictable)
+	for _, file := range byRemedy[remedyKeepEvicted] {
+		c.cleanup.evicted.addKey(file.Key)
+	}
 	for _, file := range byRemedy[remedyCollect] {
 		c.cleanup.collected.addKey(file.Key)
 	}
@@ -127,17 +145,17 @@ func (c *comparer) obtainFiles(ctx context.Context, group ids.FileGroup, files [
 	ctx, cancel := context.WithTimeout(ctx, unowedFetchTimeout)
 	defer cancel()
 	c.Backlog.Drain(ctx, byRemedy[remedyFetch]) // The next pass finds the files that failed.
-	return len(files) - len(byRemedy[remedyCollect]) - len(byRemedy[remedyDefer]), err
+	return len(files) - len(byRemedy[remedyCollect]) - len(byRemedy[remedyDefer]) - len(byRemedy[remedyKeepEvicted]), err
 }
 
 // chooseRemedies counts a file as referenced unless the shards rule that out.
-func (c *comparer) chooseRemedies(ctx context.Context, group ids.FileGroup, files []*ListedFile) map[remedy][]ids.FileInfo {
+func (c *comparer) chooseRemedies(ctx context.Context, group ids.FileGroup, files []*ListedFile, isEvictable []bool) map[remedy][]ids.FileInfo {
 	byRemedy := map[remedy][]ids.FileInfo{}
 	isReferenced, err := c.records.FindReferenced(ctx, getListedKeys(files))
 	existences, _ := c.Peer.fetchExistences(ctx, getListedKeys(files)) // An error leaves existenceUnknown.
 	for index, file := range files {
 		missing := missingFile{age: file.getAge(), isReferenced: err != nil || isReferenced[index], isGroupCovered: c.view.covered.hasGroup(group)}
-		missing.atPeer = existences[index]
+		missing.atPeer, missing.isEvictable = existences[index], isEvictable[index]
 		chosen := missing.chooseRemedy(c.gracePeriod)
 		byRemedy[chosen] = append(byRemedy[chosen], ids.FileInfo{Key: ids.FileKey(file.Key), Size: file.Size})
 	}

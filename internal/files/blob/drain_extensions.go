@@ -12,9 +12,15 @@ import (
 	"serafin.example/store/internal/net/transport"
 )
 
-// DrainWithBases is Drain, except that a file which starts with its base pulls only the further bytes. Missing bases are
+// DrainHot is Drain for the hot copies of the peer site. A file which starts with its base pulls only the further bytes. Missing bases are
 // drained first, at the same priority. The call holds no claim between its rounds, so no two calls wait for each other.
-func (f *BacklogFetcher) DrainWithBases(ctx context.Context, files []ids.FileInfo, bases storeapi.Bases) (failures []storeapi.DrainFailure) {
+func (f *BacklogFetcher) DrainHot(ctx context.Context, files []ids.FileInfo, bases storeapi.Bases) []storeapi.DrainFailure {
+	failures, _ := f.drainHotFiles(ctx, files, bases)
+	return failures
+}
+
+// drainHotFiles also returns the failed files that an archive may hold.
+func (f *BacklogFetcher) drainHotFiles(ctx context.Context, files []ids.FileInfo, bases storeapi.Bases) (failures []storeapi.DrainFailure, misses []ids.FileInfo) {
 	selected, furtherBases := selectBases(files, bases, func(tenant ids.Tenant) bool {
 		return f.supportsExtensions() && f.baseMisses.getCounter(tenant).admitSearch()
 	})
@@ -26,9 +32,15 @@ func (f *BacklogFetcher) DrainWithBases(ctx context.Context, files []ids.FileInf
 		// A matching checksum does not prove that the base was a prefix.
 		joined := slices.DeleteFunc(slices.Clone(failed), func(file ids.FileInfo) bool { return !source.hasOmittedBytes(file) })
 		failed = append(slices.DeleteFunc(failed, source.hasOmittedBytes), f.drainFromSource(ctx, joined, source.peerSource.pullChunks)...)
-		failures = append(failures, source.classifyFailures(f.losses.dropAcceptedLosses(ctx, failed))...)
+		failed = f.losses.dropAcceptedLosses(ctx, failed)
+		failures = append(failures, source.classifyFailures(failed)...)
+		for _, file := range failed {
+			if source.mayBeArchived(file) && !slices.Contains(missingBases, file) {
+				misses = append(misses, file)
+			}
+		}
 	}
-	return failures
+	return failures, misses
 }
 
 // selectBases keeps the chain of bases of each file that admitSearch accepts. furtherBases are its members outside files.

@@ -30,34 +30,42 @@ func getFetchCost(size int64) int64 {
 	return min(max(size, minFetchCost), pack.ChunkSize)
 }
 
-// startFetch makes a file durable at this site at live priority, from a copy here or at the peer
-// site. The flight ends with errAbsent if neither has one.
+// startFetch makes a file durable at this site at live priority, from a hot copy here or at the peer
+// site, or else from an archive. The flight ends with errAbsent if none of these has the file.
 func (p *PeerReplicator) startFetch(file ids.FileInfo) *flight {
 	return p.startFlight(&p.fetches, file.Key, func(ctx context.Context, state *flight) error {
-		if file.Size > pack.ChunkSize {
-			if err := state.acquireBudget(ctx, p.largeFetchSlots, 1); err != nil {
-				return err
-			}
-			defer p.largeFetchSlots.Release(1)
+		err := p.fetchHotCopy(ctx, file, state)
+		if miss, isMiss := errors.AsType[*hotMissError](err); isMiss {
+			return p.promoteFile(ctx, file.Key, state, miss)
 		}
-		first, isAtPeer, err := p.fetchFirstChunk(ctx, file, state)
-		if err != nil || first.answer <= pack.ChunkSize {
+		return err
+	})
+}
+
+func (p *PeerReplicator) fetchHotCopy(ctx context.Context, file ids.FileInfo, state *flight) error {
+	if file.Size > pack.ChunkSize {
+		if err := state.acquireBudget(ctx, p.largeFetchSlots, 1); err != nil {
 			return err
 		}
-		source := func(ctx context.Context, read *chunkRead) error {
-			switch {
-			case read.index == 0:
-				read.answer, read.data = state.firstChunk.answer, state.firstChunk.data
-				return nil
-			case isAtPeer:
-				return p.fetchFromPeer(ctx, transport.ChannelBulkStream, read)
-			default:
-				return p.downloader.readLiveChunk(ctx, read)
-			}
+		defer p.largeFetchSlots.Release(1)
+	}
+	first, isAtPeer, err := p.fetchFirstChunk(ctx, file, state)
+	if err != nil || first.answer <= pack.ChunkSize {
+		return err
+	}
+	source := func(ctx context.Context, read *chunkRead) error {
+		switch {
+		case read.index == 0:
+			read.answer, read.data = state.firstChunk.answer, state.firstChunk.data
+			return nil
+		case isAtPeer:
+			return p.fetchFromPeer(ctx, transport.ChannelBulkStream, read)
+		default:
+			return p.downloader.readLiveChunk(ctx, read)
 		}
-		return p.downloader.copyLargeFile(ctx, ids.FileInfo{Key: file.Key, Size: int64(first.answer)}, state.observeReads(source), func() transfer.Sink {
-			return p.quorum.openVerifiedSiteWrite(transport.ChannelBulk, file.Key)
-		})
+	}
+	return p.downloader.copyLargeFile(ctx, ids.FileInfo{Key: file.Key, Size: int64(first.answer)}, state.observeReads(source), func() transfer.Sink {
+		return p.quorum.openVerifiedSiteWrite(transport.ChannelBulk, file.Key)
 	})
 }
 
@@ -73,13 +81,13 @@ func (p *PeerReplicator) fetchFirstChunk(ctx context.Context, file ids.FileInfo,
 	if isAtPeer = !read.answer.isHeld(); isAtPeer {
 		siteAnswer := read.answer
 		if err := p.fetchFromPeer(ctx, transport.ChannelBulk, read); err != nil {
-			return nil, false, err
+			return nil, false, &hotMissError{err, answerUnknown, err}
 		}
 		if siteAnswer == answerAbsent && read.answer == answerAbsent {
-			return nil, false, errAbsent
+			return nil, false, &hotMissError{errAbsent, read.answer, nil}
 		}
 		if !read.answer.isHeld() {
-			return nil, false, newFileUnavailableError(file.Key, errUncertain)
+			return nil, false, &hotMissError{newFileUnavailableError(file.Key, errUncertain), read.answer, nil}
 		}
 		if read.answer <= pack.ChunkSize && sha256.Sum256(read.data) != file.Key.GetHash() {
 			return nil, false, newFileUnavailableError(file.Key, nil)

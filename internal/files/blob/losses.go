@@ -37,7 +37,7 @@ type LossTracker struct {
 
 // recordLoss takes a file that a fetch has found at neither site. The caller then calls announceLosses.
 func (l *LossTracker) recordLoss(ctx context.Context, key ids.FileKey, kind lossKind) {
-	if kind > lossOwed && l.downloader.wasCollected(ctx, key) {
+	if kind > lossOwed && l.downloader.wasCollected(ctx, key) || kind == lossReferenced && l.wasErased(ctx, key) {
 		return
 	}
 	table := &l.cleanup.losses
@@ -64,6 +64,7 @@ func (l *LossTracker) recheckLosses(ctx context.Context) <-chan time.Time {
 			table.removeLoss(keys[index])
 		}
 	}
+	l.forgetArchivedLosses(ctx, keys)
 	table.saveOrWarn()
 	if unaccepted, _ := l.ListLostFiles(); len(unaccepted) > 0 {
 		return time.After(0)

@@ -40,6 +40,8 @@ type PeerReplicator struct {
 	peerPins recentTable
 
 	fetchBudget, pushBudget, resendBudget, directPushBudget, largeFetchSlots, largePushSlots *semaphore.Weighted
+
+	promotionSlots, archiveReadSlots *semaphore.Weighted
 }
 
 // openPeerWrite first waits for a congested link. It sends no stamp, since partner uses that of its own site.

@@ -30,6 +30,10 @@ const (
 	answerUnknown answer = -3
 	// answerOtherPlacement is answerUnknown from a node whose placement of the file differs from the sender's.
 	answerOtherPlacement answer = -4
+	// answerNotHot replaces the other negative answers of a site with an archive, to a read that excludes the archive.
+	answerNotHot answer = -7
+	// answerArchiveFailed means that a site has found no hot copy, and that its archive may hold the file but has not delivered it.
+	answerArchiveFailed answer = -8
 )
 
 func (a answer) isHeld() bool { return a >= 0 }

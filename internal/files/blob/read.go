@@ -184,7 +184,7 @@ func (c *QuorumClient) executeReads(ctx context.Context, channel transport.Chann
 }
 
 // readLiveChunk reads a chunk of a large file from this site. If only the peer site has a good copy
-// it reads from there, and restores this site's copies in the background.
+// it reads from there, and restores this site's copies in the background. If the file has just been evicted, it reads an archive.
 func (d *Downloader) readLiveChunk(ctx context.Context, read *chunkRead) error {
 	d.quorum.readFromSite(ctx, transport.ChannelBulkStream, []*chunkRead{read})
 	if read.answer.isHeld() {
@@ -193,6 +193,8 @@ func (d *Downloader) readLiveChunk(ctx context.Context, read *chunkRead) error {
 	err := d.peer.readFromPeer(ctx, transport.ChannelBulkStream, read)
 	if read.answer.isHeld() {
 		d.peer.startFetch(ids.FileInfo{Key: read.key, Size: int64(read.answer)})
+	} else if read.answer == answerNotHot || d.hasArchive() {
+		return d.peer.newArchiveSource().readChunk(ctx, read)
 	}
 	return err
 }

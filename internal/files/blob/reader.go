@@ -31,6 +31,7 @@ type Downloader struct {
 	selector *NodeSelector
 	quorum   *QuorumClient
 	peer     *PeerReplicator
+	backlog  *BacklogFetcher
 
 	readAheadSlots *admission.Budget
 	downloads      downloadCounter

@@ -209,6 +209,8 @@ type chunkRead struct {
 	buffer iobuffer.Shared
 	// prefix is the zero value unless the reader has bytes that the chunk may start with.
 	prefix knownPrefix
+	// archiveHint is nil unless the peer site is to read its archive too. The reads of one call share it.
+	archiveHint *ids.EnvelopeKey
 }
 
 // setShared takes over the reference to chunk.
@@ -235,6 +237,9 @@ func newChunkRead(key ids.FileKey, index int) *chunkRead {
 // length is not 0, a byte precedes the chunk in the reply, which is 1 if the chunk omits the prefix. It needs cluster version 5.
 const knownPrefixFlag, knownPrefixSize = 0x80, 8
 
+// With archiveFlag beside the channel, the request ends with the archiveHint of its reads. It needs cluster version 5.
+const archiveFlag = 0x40
+
 // encodeReads starts with the channel on which a partner reads from the rest of its site.
 func encodeReads(channel transport.Channel, reads []*chunkRead) []byte {
 	payload := append(make([]byte, 0, 1+len(reads)*(ids.FileKeyLength+chunkIndexSize)), byte(channel))
@@ -248,12 +253,20 @@ func encodeReads(channel transport.Channel, reads []*chunkRead) []byte {
 			payload = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(payload, read.prefix.length), read.prefix.checksum)
 		}
 	}
+	if hint := getArchiveHint(reads); hint != nil {
+		payload[0] |= archiveFlag
+		payload = append(payload, hint[:]...)
+	}
 	return payload
 }
 
 func decodeReads(payload []byte) (transport.Channel, []*chunkRead, error) {
 	const addressSize = ids.FileKeyLength + chunkIndexSize
 	entrySize := addressSize
+	var archiveHint *ids.EnvelopeKey
+	if end := len(payload) - ids.EnvelopeKeyLength; end > 0 && payload[0]&archiveFlag != 0 {
+		archiveHint, payload = new(ids.EnvelopeKey(payload[end:])), slices.Concat([]byte{payload[0] &^ archiveFlag}, payload[1:end])
+	}
 	if len(payload) > 0 && payload[0]&knownPrefixFlag != 0 {
 		entrySize += knownPrefixSize
 	}
@@ -270,6 +283,7 @@ func decodeReads(payload []byte) (transport.Channel, []*chunkRead, error) {
 		if prefix := rest[addressSize:entrySize]; len(prefix) > 0 {
 			read.prefix = knownPrefix{length: binary.BigEndian.Uint32(prefix), checksum: binary.BigEndian.Uint32(prefix[4:])}
 		}
+		read.archiveHint = archiveHint
 		reads = append(reads, read)
 	}
 	return channel, reads, nil

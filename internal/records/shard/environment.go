@@ -152,6 +152,8 @@ type Options struct {
 	Archive Archive
 	// IsSpaceLow may be nil. While it returns true, the leader stores no new step of either site, except purges and expiries of its own.
 	IsSpaceLow func() bool
+	// ParseFileTable is required once the shard has a locator.
+	ParseFileTable FileTableParser
 }
 
 func (o *Options) lacksSpace() bool { return o.IsSpaceLow != nil && o.IsSpaceLow() }

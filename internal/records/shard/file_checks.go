@@ -136,7 +136,12 @@ func findDoubtfulEnvelopeFiles(p *peerView, encodedKey []byte) []ids.FileInfo {
 	if target == nil {
 		return nil
 	}
-	return findDoubtfulFiles(p, target.key, target.steps)
+	files := findDoubtfulFiles(p, target.key, target.steps)
+	if target.state.IsTerminal() {
+		// The log must not wait for an archive.
+		return p.machine.omitBundledFiles(target.key, files)
+	}
+	return files
 }
 
 // listSignedFiles returns the files of target and those that the request names only by hash.

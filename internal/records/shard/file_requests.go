@@ -10,7 +10,7 @@ func handleFileRequest(l *leader, request *FileRequest, reply func(*Reply)) {
 	case len(request.Files) > MaxCleanupKeys || !areValidReferences(request.Files):
 		reply(&Reply{IsRefused: true})
 	case !request.IsDifference:
-		l.proposer.runAsLeader(func() { reply(findReferences(l, request.Files)) })
+		l.proposer.runAsLeader(func() { reply(findReferences(l, request)) })
 	default:
 		differences := newFileReferences(getDistinctFiles(request.Files), true)
 		l.proposer.proposeCommand(&Command{FileDifferences: differences}, func(*outcome) { reply(&Reply{FileReply: &FileReply{}}) })
@@ -27,13 +27,18 @@ func (r *Replica) MayHaveForgottenReferences() bool {
 
 func hasAllReferences(l *leader) bool { return !l.isStopped && l.confirmer.canServe() }
 
-func findReferences(l *leader, files []*FileReference) *Reply {
+func findReferences(l *leader, request *FileRequest) *Reply {
 	if !hasAllReferences(l) {
 		return &Reply{IsRefused: true}
 	}
-	result := &FileReply{IsReferenced: make([]bool, len(files))}
-	for index, file := range files {
-		result.IsReferenced[index] = l.machine.isReferenced(ids.FileKey(file.Key))
+	result := &FileReply{IsReferenced: make([]bool, len(request.Files))}
+	locators := l.machine.newLocatorIndex()
+	for index, file := range request.Files {
+		if request.Filter == FileFilter_FILE_FILTER_UNSPECIFIED {
+			result.IsReferenced[index] = l.machine.isReferenced(ids.FileKey(file.Key))
+		} else {
+			result.IsReferenced[index] = locators.ApplyFilter(request, ids.FileKey(file.Key), result)
+		}
 		if l.protocol.HasDoubtedBirths() {
 			result.UncertainIndexes = append(result.UncertainIndexes, uint32(index))
 		}

@@ -96,7 +96,7 @@ func (e *operationEvaluator) findReferencesToConfirm(o *operation) []ids.FileInf
 		return nil
 	}
 	// The files of this shard's earlier steps have passed the gate, or are waiting at it already.
-	e.filesAtPeer.addFiles(e.now, slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return !e.machine.isReferenced(file.Key) }))
+	e.filesAtPeer.addFiles(e.now, slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return !e.machine.isNeededHot(file.Key) }))
 	return e.removeFilesAtPeer(files)
 }
 

@@ -213,7 +213,7 @@ func (s *BackupServer) downloadFile(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	file, size, err := s.Store.OpenFile(request.Context(), ids.NewFileKey(key.GetTenant(), hash))
+	file, size, err := s.Store.OpenFile(request.Context(), ids.NewFileKey(key.GetTenant(), hash), key)
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,11 @@ func (c *call) getFile() error {
 	if err != nil {
 		return err
 	}
-	file, size, err := c.Store.OpenFile(c.ctx, ids.NewFileKey(c.identity.Tenant, hash))
+	hint, err := c.parseEnvelopeHint()
+	if err != nil {
+		return err
+	}
+	file, size, err := c.Store.OpenFile(c.ctx, ids.NewFileKey(c.identity.Tenant, hash), hint)
 	if err != nil {
 		return err
 	}

@@ -113,7 +113,7 @@ func (s *fakeStore) StageFile(ctx context.Context, tenant ids.Tenant, _ storeapi
 	return storeapi.StagedFile{FileInfo: receipt.FileInfo, IsNew: receipt.IsNew}, err
 }
 
-func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
+func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey, _ ids.EnvelopeKey) (storeapi.FileReader, int64, error) {
 	var content []byte
 	err := s.runLocked(ctx, func() error {
 		if content = s.files[key]; content == nil {

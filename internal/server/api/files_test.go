@@ -83,7 +83,7 @@ type syntheticFile struct {
 	readableSize int64
 }
 
-func (s syntheticFileStore) OpenFile(ctx context.Context, _ ids.FileKey) (storeapi.FileReader, int64, error) {
+func (s syntheticFileStore) OpenFile(ctx context.Context, _ ids.FileKey, _ ids.EnvelopeKey) (storeapi.FileReader, int64, error) {
 	return fakeFile{io.NewSectionReader(syntheticFile{ctx, s.readableSize}, 0, s.size)}, s.size, nil
 }
 

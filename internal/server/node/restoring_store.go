@@ -68,9 +68,9 @@ func (s restoringStore) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, op
 	return record, hideAbsence(wasRestoring, err)
 }
 
-func (s restoringStore) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
+func (s restoringStore) OpenFile(ctx context.Context, key ids.FileKey, hint ids.EnvelopeKey) (storeapi.FileReader, int64, error) {
 	wasRestoring := s.isRestoring()
-	reader, size, err := s.Store.OpenFile(ctx, key)
+	reader, size, err := s.Store.OpenFile(ctx, key, hint)
 	return reader, size, hideAbsence(wasRestoring, err)
 }
 

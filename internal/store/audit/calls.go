@@ -15,7 +15,6 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/net/transport"
-	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/store/shardhost"
 )
 
@@ -106,10 +105,10 @@ func (s *Service) servePage(keys keyRange) (*PageReply, error) {
 	return merged.repairFiles(ctx, s.options.Files.Repairer.RestoreReferencedFiles, time.Now().Add(repairDuration))
 }
 
-func (s *Service) openSnapshots(start, end []byte) []shardhost.IndexSnapshot {
+func (s *Service) openSnapshots() []shardhost.IndexSnapshot {
 	ctx, cancel := context.WithTimeout(s.ctx, leadershipTimeout)
 	defer cancel()
-	return s.options.Shards.OpenIndexSnapshots(ctx, start, end)
+	return s.options.Shards.OpenIndexSnapshots(ctx, nil, []byte{0xff})
 }
 
 func closeSnapshots(snapshots []shardhost.IndexSnapshot) {
@@ -119,13 +118,13 @@ func closeSnapshots(snapshots []shardhost.IndexSnapshot) {
 }
 
 func (s *Service) serveReferences(keys keyRange) (*Listing, error) {
-	snapshots := s.openSnapshots(shard.GetReferenceRowRange(keys.first, keys.last))
+	snapshots := s.openSnapshots()
 	defer closeSnapshots(snapshots)
 	return listReferences(snapshots, s.options.ShardCount, keys), nil
 }
 
 func (s *Service) serveResolution(request *ResolveRequest) (*ResolveReply, error) {
-	snapshots := s.openSnapshots(nil, []byte{0xff})
+	snapshots := s.openSnapshots()
 	defer closeSnapshots(snapshots)
 	return resolveReferences(snapshots, s.options.ShardCount, request.References)
 }

@@ -26,7 +26,7 @@ type copyIndex interface {
 	ArePacksChecked() bool
 }
 
-// listReferences returns the first references of keys in each of snapshots.
+// listReferences returns the first references of keys in each of snapshots. It omits those whose files the shard does not need hot.
 func listReferences(snapshots []shardhost.IndexSnapshot, shardCount int, keys keyRange) *Listing {
 	listing, limit := &Listing{}, max(referencesPerPage/shardCount, minReferencesPerShard)
 	for _, snapshot := range snapshots {
@@ -34,8 +34,11 @@ func listReferences(snapshots []shardhost.IndexSnapshot, shardCount int, keys ke
 		if len(references) == limit {
 			keys.last = references[limit-1].GetFile()
 		}
+		locators := shardhost.NewLocatorIndex(snapshot)
 		for index := range references {
-			listing.Entries = append(listing.Entries, references[index][:]...)
+			if !locators.IsEvictable(references[index]) {
+				listing.Entries = append(listing.Entries, references[index][:]...)
+			}
 		}
 		listing.Shards = append(listing.Shards, uint32(snapshot.Shard))
 		listing.HasIncompleteIndex = listing.HasIncompleteIndex || snapshot.State != shard.IndexComplete
@@ -85,9 +88,10 @@ func resolveReferences(snapshots []shardhost.IndexSnapshot, shardCount int, refe
 	reply := &ResolveReply{}
 	for _, snapshot := range snapshots {
 		reply.Shards = append(reply.Shards, uint32(snapshot.Shard))
+		locators := shardhost.NewLocatorIndex(snapshot)
 		for encoded := range slices.Chunk(references, shard.ReferenceLength) {
 			reference := shard.Reference(encoded)
-			if reference.GetEnvelope().GetID().GetShard(shardCount) != snapshot.Shard {
+			if reference.GetEnvelope().GetID().GetShard(shardCount) != snapshot.Shard || locators.IsEvictable(reference) {
 				continue
 			}
 			file, err := shard.ResolveReference(snapshot, reference)

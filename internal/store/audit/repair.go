@@ -35,7 +35,7 @@ func (p *page) repairFiles(ctx context.Context, restoreFiles fileRestorer, deadl
 		for _, found := range batch {
 			index := slices.IndexFunc(files, func(file ids.FileInfo) bool { return shard.ShortenFileKey(file.Key) == found.reference.GetFile() })
 			if index < 0 {
-				// The listed envelope is purged, but another may list the file. The next pass decides.
+				// The listed envelope is purged or archived, but another may list the file. The next pass decides.
 				reply.Counts.UnrepairedCount++
 			} else {
 				reply.Counts.addOutcome(outcomes[index], found.copyCount)

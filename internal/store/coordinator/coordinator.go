@@ -3,6 +3,7 @@
 package coordinator
 
 import (
+	"serafin.example/store/internal/archive/sitearchive"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/sitemap"
@@ -47,6 +48,9 @@ type Options struct {
 	IsDiskFull, IsSpaceScarce func() bool
 	GetFullNodes              func(ids.Site) nodehealth.FullNodes
 	Witness                   *witness.Client
+	Archives                  *sitearchive.Provider
+	// ReportBundleDamage takes an envelope whose bundle a read has found missing or damaged. It must not block.
+	ReportBundleDamage func(ids.EnvelopeKey)
 }
 
 // Coordinator combines the services that make up storeapi.Store. All are safe for concurrent use.
@@ -66,7 +70,7 @@ func New(options Options) *Coordinator {
 	view, scheduler := &siteView{options, options.Transport.GetSelf().GetSite()}, &bulkScheduler{limiter: options.Admission.BulkRows}
 	shards, status := &shardClient{view, scheduler.recordSigners}, newStatusAggregator(view)
 	records := newFileRecords(shards, status)
-	envelopes := &EnvelopeService{shardClient: shards, references: newReferenceBatcher(records.findClusterReferences)}
+	envelopes := &EnvelopeService{shardClient: shards, references: newReferenceBatcher(records.findClusterReferences), archive: newArchiveReader(records)}
 	c := &Coordinator{
 		EnvelopeService: envelopes,
 		Service: query.NewService(query.Options{

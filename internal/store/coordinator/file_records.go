@@ -155,7 +155,7 @@ func (r *fileRecords) findSiteReferences(ctx context.Context, request *shard.Fil
 func (r *fileRecords) addNodeReferences(ctx context.Context, request *shard.FileRequest, total *shard.FileReply) (hasAnswered map[ids.Shard]bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*ledShardTimeout)
 	defer cancel()
-	payload, _ := (&shard.FileRequest{Files: request.Files, IsSurveyed: r.options.Shards.CanSurvey()}).MarshalVT()
+	payload, _ := (&shard.FileRequest{Files: request.Files, Filter: request.Filter, IsSurveyed: r.options.Shards.CanSurvey()}).MarshalVT()
 	var replies []*NodeReferences
 	terms := multiraft.TermSet{}
 	for _, encoded := range r.options.Transport.CallEach(ctx, r.options.SiteMap.GetMap().GetNodes(), r.options.Liveness.IsUp, methodFindNodeReferences, payload) {
@@ -167,7 +167,7 @@ func (r *fileRecords) addNodeReferences(ctx context.Context, request *shard.File
 	hasAnswered = make(map[ids.Shard]bool, r.options.ShardCount)
 	for _, reply := range replies {
 		reply.resolveClaims(terms)
-		if addReferences(total, &shard.FileReply{IsReferenced: reply.IsReferenced, UncertainIndexes: reply.UncertainIndexes}) != nil {
+		if addReferences(total, &shard.FileReply{IsReferenced: reply.IsReferenced, UncertainIndexes: reply.UncertainIndexes, Locations: reply.Locations}) != nil {
 			continue
 		}
 		for _, id := range reply.Shards {
@@ -182,6 +182,7 @@ func (r *fileRecords) addNodeReferences(ctx context.Context, request *shard.File
 func (n *NodeReferences) resolveClaims(terms multiraft.TermSet) {
 	if slices.ContainsFunc(n.Claims, func(claim *multiraft.TermReport) bool { return !terms.ConfirmsClaim(claim) }) {
 		clear(n.IsReferenced)
+		n.Locations = nil
 	} else {
 		n.addShards(n.Claims)
 	}
@@ -207,11 +208,17 @@ func (r *fileRecords) serveNodeReferences(payload []byte) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), ledShardTimeout)
 	defer cancel()
-	isReferenced, claims, err := r.options.Shards.FindReferences(ctx, keys, request.IsSurveyed)
+	indexesByShard, claims, err := r.options.Shards.FindReferences(ctx, keys, request.IsSurveyed)
 	if err != nil {
 		return nil, err
 	}
-	reply := &NodeReferences{IsReferenced: isReferenced}
+	filterCtx, cancelFilter := context.WithTimeout(context.Background(), ledShardTimeout)
+	defer cancelFilter()
+	found, err := r.applyFilter(filterCtx, request, indexesByShard)
+	if err != nil {
+		return nil, err
+	}
+	reply := &NodeReferences{IsReferenced: found.IsReferenced, Locations: found.Locations}
 	if request.IsSurveyed {
 		reply.Claims, reply.Terms = claims, r.options.Shards.ReportTerms()
 	} else {
@@ -237,6 +244,7 @@ func addReferences(total, reply *shard.FileReply) error {
 		total.IsReferenced[index] = total.IsReferenced[index] || isReferenced
 	}
 	total.UncertainIndexes = append(total.UncertainIndexes, reply.GetUncertainIndexes()...)
+	total.Locations = append(total.Locations, reply.GetLocations()...)
 	return nil
 }
 

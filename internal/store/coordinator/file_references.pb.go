@@ -13,6 +13,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	multiraft "serafin.example/store/internal/multiraft"
+	shard "serafin.example/store/internal/records/shard"
 	sync "sync"
 	unsafe "unsafe"
 )
@@ -36,6 +37,7 @@ type NodeReferences struct {
 	// With is_surveyed: the leaders that have answered, and the terms of all replicas on this node.
 	Claims        []*multiraft.TermReport `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty"`
 	Terms         []*multiraft.TermReport `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`
+	Locations     []*shard.FileLocation   `protobuf:"bytes,380,rep,name=locations,proto3" json:"locations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,17 +107,25 @@ func (x *NodeReferences) GetTerms() []*multiraft.TermReport {
 	return nil
 }
 
+func (x *NodeReferences) GetLocations() []*shard.FileLocation {
+	if x != nil {
+		return x.Locations
+	}
+	return nil
+}
+
 var File_internal_store_coordinator_file_references_proto protoreflect.FileDescriptor
 
 const file_internal_store_coordinator_file_references_proto_rawDesc = "" +
 	"\n" +
-	"0internal/store/coordinator/file_references.proto\x12\x16serafin.coordinator.v1\x1a\"internal/multiraft/multiraft.proto\"\xec\x01\n" +
+	"0internal/store/coordinator/file_references.proto\x12\x16serafin.coordinator.v1\x1a\"internal/multiraft/multiraft.proto\x1a!internal/records/shard/call.proto\"\xab\x02\n" +
 	"\x0eNodeReferences\x12#\n" +
 	"\ris_referenced\x18\x01 \x03(\bR\fisReferenced\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12+\n" +
 	"\x11uncertain_indexes\x18\x04 \x03(\rR\x10uncertainIndexes\x128\n" +
 	"\x06claims\x18\x05 \x03(\v2 .serafin.multiraft.v1.TermReportR\x06claims\x126\n" +
-	"\x05terms\x18\x06 \x03(\v2 .serafin.multiraft.v1.TermReportR\x05termsB2Z0serafin.example/store/internal/store/coordinatorb\x06proto3"
+	"\x05terms\x18\x06 \x03(\v2 .serafin.multiraft.v1.TermReportR\x05terms\x12=\n" +
+	"\tlocations\x18\xfc\x02 \x03(\v2\x1e.serafin.shard.v1.FileLocationR\tlocationsB2Z0serafin.example/store/internal/store/coordinatorb\x06proto3"
 
 var (
 	file_internal_store_coordinator_file_references_proto_rawDescOnce sync.Once
@@ -133,15 +143,17 @@ var file_internal_store_coordinator_file_references_proto_msgTypes = make([]prot
 var file_internal_store_coordinator_file_references_proto_goTypes = []any{
 	(*NodeReferences)(nil),       // 0: serafin.coordinator.v1.NodeReferences
 	(*multiraft.TermReport)(nil), // 1: serafin.multiraft.v1.TermReport
+	(*shard.FileLocation)(nil),   // 2: serafin.shard.v1.FileLocation
 }
 var file_internal_store_coordinator_file_references_proto_depIdxs = []int32{
 	1, // 0: serafin.coordinator.v1.NodeReferences.claims:type_name -> serafin.multiraft.v1.TermReport
 	1, // 1: serafin.coordinator.v1.NodeReferences.terms:type_name -> serafin.multiraft.v1.TermReport
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 2: serafin.coordinator.v1.NodeReferences.locations:type_name -> serafin.shard.v1.FileLocation
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_coordinator_file_references_proto_init() }

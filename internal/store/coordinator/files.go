@@ -137,21 +137,37 @@ func (s *EnvelopeService) prefetchPins(tenant ids.Tenant, files []*envelope.File
 	s.options.Files.Resolver.PrefetchPins(others)
 }
 
+// errArchived ends the read of a hot copy in favor of a bundle.
+var errArchived = errors.New("the file is in the archive")
+
 // OpenFile implements storeapi.Store.
-func (s *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey) (storeapi.FileReader, int64, error) {
+func (s *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey, hint ids.EnvelopeKey) (storeapi.FileReader, int64, error) {
 	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
 	if err := s.checkNotFencedOrIsolated(); err != nil {
 		return nil, 0, err
 	}
 	ctx, lookups := s.prepareReferenceLookups(ctx, true)
 	isUnproven := false
-	reader, size, err := s.options.Files.Downloader.OpenChecked(ctx, key, func() error {
+	var archived blob.ArchivedFile
+	reader, size, err := s.options.Files.Downloader.OpenChecked(ctx, key, func() (err error) {
+		if s.hasArchive() {
+			if s.options.Files.Downloader.IsProvenAtSite(ctx, key) {
+				return nil
+			}
+			if archived, err = s.archive.findForDownload(ctx, hint, key); archived != nil || err != nil {
+				return cmp.Or(err, errArchived)
+			}
+		}
 		index, err := s.findDeletedFile(ctx, lookups, []ids.FileKey{key})
 		if isUnproven = index >= 0; isUnproven {
 			return cmp.Or(err, blob.NewNotFoundError(key))
 		}
 		return nil
 	})
+	if archived != nil {
+		admission.ReleaseTicket(ctx) // No step may queue behind a wait for the archive.
+		return s.options.Files.Downloader.OpenArchived(ctx, hint, key, archived)
+	}
 	if isUnproven || !problem.HasCode(err, problem.NotFound) {
 		return reader, size, err
 	}

@@ -31,7 +31,7 @@ func (s *EnvelopeService) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, 
 	if err != nil {
 		return storeapi.Record{}, err
 	}
-	return s.completeRecord(ctx, key, first, options.MinVersion, s.options.Files.Resolver.Check)
+	return s.completeRecord(ctx, key, first, options.MinVersion, s.newRecordCheck(key))
 }
 
 // findReceiptRecord returns nil on any failure, because the write has succeeded.

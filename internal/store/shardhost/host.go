@@ -78,6 +78,7 @@ func New(ctx context.Context, options Options) *Host {
 	h.Uploads = newUploadRegistry(h.router)
 	h.activity.onActivation, h.options.Replica.IsNodeActive = h.NotifyChange, h.activity.isActive
 	h.options.Replica.IsSpaceLow, h.options.Replica.IsWitnessResponsive = options.IsSpaceLow, options.IsWitnessResponsive
+	h.options.Replica.ParseFileTable = parseFileTable
 	h.options.Replica.IsRecentlyFenced = func() bool { return options.Transport.WasIsolatedWithin(verdictRenewalTimeout) }
 	options.Transport.Handle(methodCall, transport.ScopeCluster, h.handleRequest)
 	options.Transport.Handle(methodRelay, transport.ScopeCluster, h.handleRelay)

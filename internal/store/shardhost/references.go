@@ -38,9 +38,9 @@ type referenceIndex struct {
 	claim  *multiraft.TermReport
 }
 
-// FindReferences reports for each key whether an envelope of the claimed shards lists it. With isSurveyed the caller must confirm
+// FindReferences returns the indexes of the keys that each claimed shard references. With isSurveyed the caller must confirm
 // the claims; otherwise this node has led those shards during the call. It reads them with one iterator, on the caller's goroutine.
-func (h *Host) FindReferences(ctx context.Context, keys []ids.FileKey, isSurveyed bool) (isReferenced []bool, claims []*multiraft.TermReport, err error) {
+func (h *Host) FindReferences(ctx context.Context, keys []ids.FileKey, isSurveyed bool) (indexesByShard map[ids.Shard][]int, claims []*multiraft.TermReport, err error) {
 	indexes := h.collectReferenceIndexes(ctx, isSurveyed)
 	h.closeMutex.RLock()
 	defer h.closeMutex.RUnlock()
@@ -52,14 +52,20 @@ func (h *Host) FindReferences(ctx context.Context, keys []ids.FileKey, isSurveye
 		return nil, nil, err
 	}
 	var prefixes [][]byte
+	shardsByPrefix := map[string]ids.Shard{}
 	for _, index := range indexes {
 		// A replica with another token may have been deleted or reseeded before the iterator was created.
 		if index.hosted.references.token.Load() == index.token {
 			prefixes, claims = append(prefixes, index.hosted.prefix), append(claims, index.claim)
+			shardsByPrefix[string(index.hosted.prefix)] = index.hosted.shard
 		}
 	}
-	isReferenced, err = seekReferences(iterator, prefixes, keys)
-	return isReferenced, claims, errors.Join(err, iterator.Close())
+	indexesByShard = map[ids.Shard][]int{}
+	err = NewReferenceSearch(keys).seekReferences(iterator, prefixes, func(prefix []byte, index int) {
+		id := shardsByPrefix[string(prefix)]
+		indexesByShard[id] = append(indexesByShard[id], index)
+	})
+	return indexesByShard, claims, errors.Join(err, iterator.Close())
 }
 
 // collectReferenceIndexes omits the leaders that outlast ctx.
@@ -86,31 +92,50 @@ func (h *Host) collectReferenceIndexes(ctx context.Context, isSurveyed bool) []r
 	return slices.Clone(indexes)
 }
 
-// seekReferences seeks in ascending order, which lets Pebble continue from its position. It sorts prefixes.
-func seekReferences(iterator *pebble.Iterator, prefixes [][]byte, keys []ids.FileKey) (isReferenced []bool, err error) {
-	type keyRange struct {
-		index      int
-		start, end []byte
-	}
+// ReferenceSearch holds the row ranges of a list of files, in ascending order.
+type ReferenceSearch []keyRange
+
+type keyRange struct {
+	index      int
+	start, end []byte
+}
+
+// NewReferenceSearch prepares the search for keys in any number of shards.
+func NewReferenceSearch(keys []ids.FileKey) ReferenceSearch {
 	ranges := make([]keyRange, len(keys))
 	for index, key := range keys {
 		start, end := shard.GetReferenceRange(key)
 		ranges[index] = keyRange{index, start, end}
 	}
 	slices.SortFunc(ranges, func(first, second keyRange) int { return bytes.Compare(first.start, second.start) })
+	return ranges
+}
+
+// VisitReferences calls visit with the index of each file that snapshot references.
+func (s ReferenceSearch) VisitReferences(snapshot IndexSnapshot, visit func(index int)) error {
+	rows := snapshot.Snapshot.(prefixedSnapshot)
+	iterator, err := rows.source.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	err = s.seekReferences(iterator, [][]byte{rows.prefix}, func(_ []byte, index int) { visit(index) })
+	return errors.Join(err, iterator.Close())
+}
+
+// seekReferences seeks in ascending order, which lets Pebble continue from its position. It sorts prefixes.
+func (s ReferenceSearch) seekReferences(iterator *pebble.Iterator, prefixes [][]byte, visit func(prefix []byte, index int)) error {
 	slices.SortFunc(prefixes, bytes.Compare)
-	isReferenced = make([]bool, len(keys))
 	var start, end []byte
 	for _, prefix := range prefixes {
-		for _, sought := range ranges {
+		for _, sought := range s {
 			start, end = append(append(start[:0], prefix...), sought.start...), append(append(end[:0], prefix...), sought.end...)
 			// The limit bounds the tombstones that are skipped, but Pebble may return a key beyond it.
 			if iterator.SeekGEWithLimit(start, end) == pebble.IterValid && bytes.Compare(iterator.Key(), end) < 0 {
-				isReferenced[sought.index] = true
+				visit(prefix, sought.index)
 			} else if err := iterator.Error(); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return isReferenced, nil
+	return nil
 }

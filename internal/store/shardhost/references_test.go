@@ -38,7 +38,8 @@ func TestSeekFindsExactlyTheReferencesOfTheGivenShards(t *testing.T) {
 	}
 	iterator, err := db.NewIter(nil)
 	require.NoError(t, err)
-	actual, err := seekReferences(iterator, [][]byte{{3}, {0}, {2}}, keys)
+	actual := make([]bool, len(keys))
+	err = NewReferenceSearch(keys).seekReferences(iterator, [][]byte{{3}, {0}, {2}}, func(_ []byte, index int) { actual[index] = true })
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 	require.NoError(t, iterator.Close())
