@@ -47,7 +47,7 @@ The simulation with holds passed seeds 1 to 8,300. Each rule was then removed in
 
 The last two need a takeover, a `Resync` and a purge while one shipment stays lost. `TestHoldThatReachesTheNewHomeAfterItsPurgeIsNeverShown` scripts that, and fails without either.
 
-With the history check `holds`, 80 random fault schedules in virtual time and three runs of `serafin check` (40 s each, 3 to 5 nodes per site) had no violation.
+With the history check `holds`, 80 random fault schedules in virtual time, three runs of `serafin check` (40 s each, 3 to 5 nodes per site) and nine cases of `--storage` had no violation.
 
 ## Mistakes
 

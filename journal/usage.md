@@ -37,6 +37,17 @@ On a local cluster, one file of 100,000 bytes and a bulk send of 50,000 rows fro
 The envelope count is an exact row per tenant and shard. Only a create or a purge writes it, from a cached value.
 Data from before cluster version 5 is added by Raft commands of 128 steps. Rank rows can be written twice; the count changes only for envelopes behind the cursor.
 
+## Cost
+
+`serafin bench --rate 3000 --duration 12s` on `serafin dev`, on an AMD EPYC with 32 cores, four alternating runs each. `298d5e3a` has the rows, but not yet the quota check.
+
+| | `1ae8217f` | `298d5e3a` |
+| --- | --- | --- |
+| CPU seconds of the cluster and the load generator | 186.4, 177.4, 180.0, 176.8 | 180.7, 180.4, 181.2, 174.3 |
+| p99 of a signature at the server, ms | 56.6, 49.9, 49.4, 44.3 | 53.0, 50.2, 46.8, 42.0 |
+
+The median CPU time is 1.1% higher, which is inside the range of either.
+
 ## Enforcement
 
 If every node measured every tenant, 40 nodes would make 10,240 calls per tenant and interval. One node per site does, and the others ask it, which makes 296.
