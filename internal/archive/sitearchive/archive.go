@@ -64,6 +64,13 @@ func (p *Provider) GetArchive() (*Archive, error) {
 	return p.current, err
 }
 
+// DiscardStore makes the next GetArchive read the credentials file again.
+func (p *Provider) DiscardStore() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.current = nil
+}
+
 // OpenArchive opens any attachment, such as one that an operator proposes.
 func (p *Provider) OpenArchive(attachment Attachment) (*Archive, error) {
 	store, err := p.options.OpenStore(attachment.Location, attachment.CredentialsFile)

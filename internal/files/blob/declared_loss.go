@@ -31,3 +31,30 @@ func (r *Resolver) FindAbsentForDeclaration(ctx context.Context, files []ids.Fil
 	}
 	return absent, nil
 }
+
+// PromoteForDeclaration takes files without a hot copy, and pins those that a bundle of this site delivers. It reports a file as lost
+// if its bundle is damaged or it has wasArchived, and returns the rest.
+func (r *Resolver) PromoteForDeclaration(ctx context.Context, files []ids.FileInfo, wasArchived map[ids.FileKey]bool) (absent []ids.FileInfo, err error) {
+	archived, err := r.findArchivedFiles(ctx, ids.EnvelopeKey{}, getKeys(files))
+	if err != nil {
+		return nil, err
+	}
+	var intact []ids.FileInfo
+	for index, file := range files {
+		switch {
+		case archived[index] != nil && !archived[index].IsDamaged():
+			intact = append(intact, file)
+		case archived[index] == nil && !wasArchived[file.Key]:
+			absent = append(absent, file)
+		case r.Check(ctx, files[index:index+1]) != nil:
+			r.losses.recordLoss(ctx, file.Key, lossReferenced)
+			r.SuspectFiles.announceLosses(ctx)
+		}
+	}
+	if len(intact) == 0 {
+		return absent, nil
+	}
+	pinned := make(chan error, 1)
+	r.PinFiles(intact, func(err error) { pinned <- err })
+	return absent, <-pinned
+}

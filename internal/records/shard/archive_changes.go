@@ -24,16 +24,16 @@ type Archive interface {
 // OwedBatch is a part of the owed list.
 type OwedBatch struct {
 	Records []*OwedRecord
-	// FormerArchiveID is Header.FormerArchiveId.
+	// FormerArchiveID is the result of Header.FindFormerArchiveID.
 	FormerArchiveID uint64
 }
 
 func (m *machine) mayHaveBundles() bool {
-	return m.options.Archive != nil && (m.header.FormerArchiveId != 0 || m.options.Archive.IsArchiveAttached())
+	return m.options.Archive != nil && (m.header.getReportedArchiveID() != 0 || m.options.Archive.IsArchiveAttached())
 }
 
 func (m *machine) newOwedBatch(items []owedItem) OwedBatch {
-	return OwedBatch{getOwedRecords(items), m.header.FormerArchiveId}
+	return OwedBatch{getOwedRecords(items), m.header.FindFormerArchiveID(m.options.Archive.IsArchiveAttached())}
 }
 
 func getOwedRecords(items []owedItem) (records []*OwedRecord) {
@@ -71,6 +71,14 @@ func (r *Replica) ProposeArchiveChange(change *ArchiveChange, done func(error)) 
 // getReportedArchiveID returns the archive that a group which replaces this one must look for, or 0.
 func (h *Header) getReportedArchiveID() uint64 {
 	return cmp.Or(h.FormerArchiveId, h.Archive.GetArchiveId())
+}
+
+// FindFormerArchiveID returns an archive that the site must attach again, or 0. A site map from old disks may lack the attachment.
+func (h *Header) FindFormerArchiveID(isAttached bool) uint64 {
+	if isAttached || h == nil {
+		return h.GetFormerArchiveId()
+	}
+	return h.getReportedArchiveID()
 }
 
 // recordPeerArchive commits the id of the peer's archive, which the peer forgets if it is wiped.

@@ -13,6 +13,7 @@ import (
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -38,7 +39,7 @@ func (s *Service) SelectLostFiles(ctx context.Context, id ids.Shard, batch shard
 	attachedID := s.options.Archives.GetAttachment().ID
 	if batch.FormerArchiveID != 0 && batch.FormerArchiveID != attachedID {
 		return nil, problem.Unavailablef(problem.ReasonFileUnavailable,
-			"site %[1]s had archive %[2]s, which may hold the files that it lacks; attach it with `serafin archive attach %[1]s`, or run `serafin archive confirm-loss %[1]s`",
+			"site %[1]s had archive %[2]s, which may hold the files that it lacks; attach it with `serafin archive attach %[1]s`, or attach an empty one and run `serafin archive confirm-loss %[1]s`",
 			s.options.Transport.GetSelf().GetSite(), sitearchive.FormatID(batch.FormerArchiveID))
 	}
 	if attachedID == 0 {
@@ -85,7 +86,10 @@ func (s *session) selectLostFiles(ctx context.Context, batch shard.OwedBatch, ab
 			isKept[key] = isKept[key] || wasArchived
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(absent), func(file ids.FileInfo) bool { return !isNeededHot[file.Key] || isKept[file.Key] }), nil
+	absent = slices.DeleteFunc(slices.Clone(absent), func(file ids.FileInfo) bool { return !isNeededHot[file.Key] })
+	ctx, cancel := watchdog.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	return s.options.Files.Resolver.PromoteForDeclaration(ctx, absent, isKept)
 }
 
 func (s *session) wasArchived(ctx context.Context, source *shard.ArchiveEnvelope) (bool, error) {

@@ -225,7 +225,7 @@ func (s *session) openFile(ctx context.Context, key ids.EnvelopeKey, file ids.Fi
 			return bundle.OpenFile(ctx, getRange, entry, 0, file.Size)
 		}
 	}
-	body, _, err := s.options.Files.Downloader.Open(ctx, file.Key)
+	body, err := s.options.Files.Downloader.OpenWithoutStoring(ctx, key, file)
 	if problem.HasCode(err, problem.NotFound) {
 		return nil, &storeapi.LostFilesError{Files: []ids.FileInfo{file}}
 	}

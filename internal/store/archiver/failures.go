@@ -114,8 +114,8 @@ func (s *Service) watchIdentity() {
 		lastCheckTime = time.Now()
 		if current, err := s.openSession(0); err != nil {
 			s.failures.recordResult(identityKey, err)
-		} else {
-			_ = current.requestIdentity(s.lifetime)
+		} else if current.requestIdentity(s.lifetime) != nil {
+			s.options.Archives.DiscardStore()
 		}
 	}
 }

@@ -28,7 +28,7 @@ type locateResult struct {
 type locateResults map[ids.EnvelopeKey]*locateResult
 
 func (s *session) isIntact(locator *shard.Locator) bool {
-	return locator.GetArchiveId() == s.archive.ID && !locator.IsDamaged
+	return locator != nil && locator.ArchiveId == s.archive.ID && !locator.IsDamaged
 }
 
 // needsBundle is also true for an open envelope with a damaged bundle, which it has if a merge has replaced its last steps.

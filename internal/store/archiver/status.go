@@ -33,7 +33,7 @@ func readShardStatus(rows shard.Reader, attachment sitearchive.Attachment, now t
 		ShardCount: 1, EnvelopeCount: state.GetLocatorCount(), ByteCount: state.GetBundleByteCount(), DamagedCount: state.GetDamagedLocatorCount(),
 		UnknownCount: state.GetAudit().GetCompletedUnknownCount(),
 	}
-	if formerID := header.GetFormerArchiveId(); formerID != 0 && formerID != attachment.ID {
+	if formerID := header.FindFormerArchiveID(attachment.ID != 0); formerID != 0 && formerID != attachment.ID {
 		status.AwaitedArchiveID = sitearchive.FormatID(formerID)
 	}
 	if attachment.ID == 0 {
