@@ -18,6 +18,8 @@ const (
 	maxBackupRequestCount = 256
 	// maxPacingDelay keeps a response within the client's timeout.
 	maxPacingDelay = 5 * time.Second
+	// A read that takes longer than these has waited for the other site, an archive or its client, which costs the node nothing.
+	maxRequestCharge, maxByteCharge = 2 * time.Millisecond, 10 * time.Nanosecond
 )
 
 // BackupPacer slows backups and restores down while the node has live traffic. It is safe for concurrent use.
@@ -41,14 +43,24 @@ func (p *BackupPacer) limitRequests(handle api.Handler) api.Handler {
 	}
 }
 
+type countingWriter struct {
+	http.ResponseWriter
+	byteCount int
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.byteCount += len(data)
+	return w.ResponseWriter.Write(data)
+}
+
 // paceRead charges the elapsed time of handle, and delays the end of the response.
 func (p *BackupPacer) paceRead(handle api.Handler) api.Handler {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		startTime := time.Now()
-		err := handle(writer, request)
+		startTime, counter := time.Now(), &countingWriter{ResponseWriter: writer}
+		err := handle(counter, request)
 		if err == nil {
 			p.waitForBudget(request.Context(), func(ctx context.Context) error {
-				return p.background.ChargeWork(ctx, pacing.WeightRepair, time.Since(startTime))
+				return p.background.ChargeWork(ctx, pacing.WeightRepair, min(time.Since(startTime), maxRequestCharge+time.Duration(counter.byteCount)*maxByteCharge))
 			})
 		}
 		return err
