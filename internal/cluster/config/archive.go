@@ -6,4 +6,6 @@ type Archive struct {
 	CredentialsFile string `json:"credentials_file,omitempty"`
 	// ArchiveAfter is a duration such as "168h". Empty selects the default.
 	ArchiveAfter string `json:"archive_after,omitempty"`
+	// IsEvictionEnabled selects the default if it is nil.
+	IsEvictionEnabled *bool `json:"evict,omitempty"`
 }

@@ -19,7 +19,7 @@ func (o *Options) GetArchives() map[string]*config.Archive {
 	}
 	archives := map[string]*config.Archive{}
 	for _, site := range []string{"a", "b"} {
-		archives[site] = &config.Archive{Location: o.GetArchiveDirectory(site), ArchiveAfter: o.ArchiveAfter.String()}
+		archives[site] = &config.Archive{Location: o.GetArchiveDirectory(site), ArchiveAfter: o.ArchiveAfter.String(), IsEvictionEnabled: new(true)}
 	}
 	return archives
 }

@@ -127,20 +127,17 @@ func (x *LocatorIndex) CheckHotNeed(file ids.FileKey) (isNeeded bool, location *
 	return false, location
 }
 
-// IsEvictable reports whether the file of reference is in its envelope's bundle, and not needed in the hot tier.
-func (x *LocatorIndex) IsEvictable(reference Reference) bool {
-	if x.archiveID == 0 {
-		return false
-	}
+// FindEvictable returns the file of reference if it is in its envelope's bundle and not needed in the hot tier, or else nil.
+func (x *LocatorIndex) FindEvictable(reference Reference) *FileLocation {
 	key := reference.GetEnvelope()
 	x.loadLocator(key)
 	for _, listed := range x.table {
 		if file := ids.NewFileKey(key.GetTenant(), listed.Hash); ShortenFileKey(file) == reference.GetFile() {
 			_, location := x.CheckHotNeed(file)
-			return location != nil
+			return location
 		}
 	}
-	return false
+	return nil
 }
 
 // ApplyFilter reports whether file passes the filter of request, which is not FILE_FILTER_UNSPECIFIED. It adds a location to reply.

@@ -21,6 +21,10 @@ func (s cleanupStore) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondi
 	return s.files.Local.DeleteFiles(keys, condition)
 }
 
+func (s cleanupStore) EvictFiles(keys []ids.FileKey, condition pack.DeleteCondition) ([]bool, error) {
+	return s.files.Local.EvictFiles(keys, condition)
+}
+
 func (s cleanupStore) ListCandidates(queuedBefore time.Time, limit int) (pack.CandidatePage, error) {
 	return s.files.Local.ListCandidates(queuedBefore, limit)
 }
@@ -30,7 +34,7 @@ func (n *node) startFileCleanup() {
 	process := n.process
 	collector := gc.New(gc.Options{
 		Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, Shards: n.shards, Store: cleanupStore{n.packs, n.files},
-		GetPeerNodes: n.getPeerNodes, ShardCount: process.ShardCount,
+		GetPeerNodes: n.getPeerNodes, ShardCount: process.ShardCount, Archives: n.archives, ReportBundleDamage: n.archiver.ReportDamage,
 		GracePeriod: process.FileGracePeriod, Interval: process.GCInterval, CheckQuarantinesEmpty: n.merge.CheckQuarantinesEmpty,
 	})
 	ctx, cancel := context.WithCancel(context.Background())

@@ -138,7 +138,7 @@ func (s *Service) attachConfiguredArchive() {
 	configured := s.options.Configured
 	for lastMessage := ""; configured != nil && clock.Sleep(s.lifetime, adoptionPollInterval) == nil; {
 		previous := s.options.SiteMap.GetMap().GetArchive()
-		next, err := buildAttachment(previous, archiveapi.AttachRequest{Location: configured.Location, CredentialsFile: configured.CredentialsFile, ArchiveAfter: configured.ArchiveAfter})
+		next, err := buildAttachment(previous, archiveapi.AttachRequest{Location: configured.Location, CredentialsFile: configured.CredentialsFile, ArchiveAfter: configured.ArchiveAfter, IsEvictionEnabled: configured.IsEvictionEnabled})
 		if err == nil {
 			next.IsConfigured = true
 		}

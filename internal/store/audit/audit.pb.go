@@ -85,8 +85,10 @@ type Listing struct {
 	// For references: the listed shards, and whether any of them is not in the state shard.IndexComplete.
 	Shards             []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	HasIncompleteIndex bool     `protobuf:"varint,4,opt,name=has_incomplete_index,json=hasIncompleteIndex,proto3" json:"has_incomplete_index,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For references: the concatenated ids.FileKey values of those that entries omits, because their shard does not need them hot.
+	EvictableKeys []byte `protobuf:"bytes,380,opt,name=evictable_keys,json=evictableKeys,proto3" json:"evictable_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Listing) Reset() {
@@ -145,6 +147,13 @@ func (x *Listing) GetHasIncompleteIndex() bool {
 		return x.HasIncompleteIndex
 	}
 	return false
+}
+
+func (x *Listing) GetEvictableKeys() []byte {
+	if x != nil {
+		return x.EvictableKeys
+	}
+	return nil
 }
 
 type ResolveRequest struct {
@@ -536,12 +545,13 @@ const file_internal_store_audit_audit_proto_rawDesc = "" +
 	" internal/store/audit/audit.proto\x12\x10serafin.audit.v1\"F\n" +
 	"\fRangeRequest\x12\x1b\n" +
 	"\tfirst_key\x18\x01 \x01(\fR\bfirstKey\x12\x19\n" +
-	"\blast_key\x18\x02 \x01(\fR\alastKey\"\x88\x01\n" +
+	"\blast_key\x18\x02 \x01(\fR\alastKey\"\xb0\x01\n" +
 	"\aListing\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x19\n" +
 	"\blast_key\x18\x02 \x01(\fR\alastKey\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x120\n" +
-	"\x14has_incomplete_index\x18\x04 \x01(\bR\x12hasIncompleteIndex\"0\n" +
+	"\x14has_incomplete_index\x18\x04 \x01(\bR\x12hasIncompleteIndex\x12&\n" +
+	"\x0eevictable_keys\x18\xfc\x02 \x01(\fR\revictableKeys\"0\n" +
 	"\x0eResolveRequest\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x01(\fR\n" +

@@ -96,6 +96,15 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EvictableKeys) > 0 {
+		i -= len(m.EvictableKeys)
+		copy(dAtA[i:], m.EvictableKeys)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EvictableKeys)))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.HasIncompleteIndex {
 		i--
 		if m.HasIncompleteIndex {
@@ -544,6 +553,10 @@ func (m *Listing) SizeVT() (n int) {
 	if m.HasIncompleteIndex {
 		n += 2
 	}
+	l = len(m.EvictableKeys)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -988,6 +1001,40 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasIncompleteIndex = bool(v != 0)
+		case 380:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictableKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EvictableKeys = append(m.EvictableKeys[:0], dAtA[iNdEx:postIndex]...)
+			if m.EvictableKeys == nil {
+				m.EvictableKeys = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -102,6 +102,10 @@ func (s *Service) servePage(keys keyRange) (*PageReply, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(merged.unevictedKeys) > 0 && s.isEvictionEnabled() {
+		// Cleanup drops such a file while either site evicts nothing. After an error, the next pass finds it again.
+		_ = s.options.Packs.AddCandidates(merged.unevictedKeys, s.options.Packs.GetTime())
+	}
 	return merged.repairFiles(ctx, s.options.Files.Repairer.RestoreReferencedFiles, time.Now().Add(repairDuration))
 }
 

@@ -26,7 +26,7 @@ type copyIndex interface {
 	ArePacksChecked() bool
 }
 
-// listReferences returns the first references of keys in each of snapshots. It omits those whose files the shard does not need hot.
+// listReferences returns the first references of keys in each of snapshots.
 func listReferences(snapshots []shardhost.IndexSnapshot, shardCount int, keys keyRange) *Listing {
 	listing, limit := &Listing{}, max(referencesPerPage/shardCount, minReferencesPerShard)
 	for _, snapshot := range snapshots {
@@ -36,7 +36,9 @@ func listReferences(snapshots []shardhost.IndexSnapshot, shardCount int, keys ke
 		}
 		locators := shardhost.NewLocatorIndex(snapshot)
 		for index := range references {
-			if !locators.IsEvictable(references[index]) {
+			if location := locators.FindEvictable(references[index]); location != nil {
+				listing.EvictableKeys = append(listing.EvictableKeys, location.FileKey...)
+			} else {
 				listing.Entries = append(listing.Entries, references[index][:]...)
 			}
 		}
@@ -91,7 +93,7 @@ func resolveReferences(snapshots []shardhost.IndexSnapshot, shardCount int, refe
 		locators := shardhost.NewLocatorIndex(snapshot)
 		for encoded := range slices.Chunk(references, shard.ReferenceLength) {
 			reference := shard.Reference(encoded)
-			if reference.GetEnvelope().GetID().GetShard(shardCount) != snapshot.Shard || locators.IsEvictable(reference) {
+			if reference.GetEnvelope().GetID().GetShard(shardCount) != snapshot.Shard || locators.FindEvictable(reference) != nil {
 				continue
 			}
 			file, err := shard.ResolveReference(snapshot, reference)

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/records/shard"
 )
@@ -60,6 +61,8 @@ type page struct {
 	referencedCount    int64
 	hasIncompleteIndex bool
 	deficits           []deficit
+	// unevictedKeys holds the files that have hot copies, although no shard needs any.
+	unevictedKeys []ids.FileKey
 }
 
 // deficit is a referenced file with fewer than minCopyCount copies.
@@ -93,7 +96,29 @@ func mergePage(ctx context.Context, site site, shardCount int, keys keyRange) (*
 	}
 	result := &page{site: site, shardCount: shardCount, last: keys.last, hasIncompleteIndex: slices.ContainsFunc(referenceListings, (*Listing).GetHasIncompleteIndex)}
 	result.findDeficits(references, copies)
+	result.addEvictableFiles(referenceListings, references, copies)
 	return result, nil
+}
+
+// addEvictableFiles counts the files whose locators replace their copies. It takes the arguments of findDeficits.
+func (p *page) addEvictableFiles(listings []*Listing, references, copies [][]byte) {
+	var encoded []byte
+	for _, listing := range listings {
+		encoded = append(encoded, listing.EvictableKeys...)
+	}
+	for _, key := range ids.SplitFileKeySet(encoded) {
+		if file := shard.ShortenFileKey(key); compareKeys(file, p.last) <= 0 && !hasEntry(references, file) {
+			if p.referencedCount++; hasEntry(copies, file) {
+				p.unevictedKeys = append(p.unevictedKeys, key)
+			}
+		}
+	}
+}
+
+// hasEntry takes a result of mergeListings.
+func hasEntry(entries [][]byte, file shard.ShortFileKey) bool {
+	_, isFound := slices.BinarySearchFunc(entries, file, func(entry []byte, file shard.ShortFileKey) int { return compareKeys(shard.ShortFileKey(entry), file) })
+	return isFound
 }
 
 // checkShards fails unless each shard has contributed to one of replies.

@@ -54,7 +54,7 @@ type schedule struct {
 	last passResult
 	// running holds the counts so far of the pass that this node runs, or is nil.
 	running *Counts
-	// requestTime is the latest time after which a removal needs a pass to begin.
+	// requestTime is the latest time after which a removal or the start of eviction needs a pass to begin.
 	requestTime time.Time
 	pause       time.Duration
 }

@@ -126,7 +126,12 @@ func (s *Service) CheckCleanPass(notBefore time.Time) bool {
 }
 
 func (s *Service) runPasses() {
-	for clock.Sleep(s.ctx, checkInterval) == nil {
+	for wasEvictionEnabled := s.isEvictionEnabled(); clock.Sleep(s.ctx, checkInterval) == nil; {
+		if isEnabled := s.isEvictionEnabled(); isEnabled != wasEvictionEnabled {
+			s.mutex.Lock()
+			s.schedule.requestTime, wasEvictionEnabled = time.Now(), isEnabled
+			s.mutex.Unlock()
+		}
 		if !s.options.SiteMap.IsLeader() || !s.canAudit() || !s.startPassIfDue() {
 			continue
 		}
@@ -134,6 +139,10 @@ func (s *Service) runPasses() {
 			slog.Debug("audit of references was canceled", "error", err)
 		}
 	}
+}
+
+func (s *Service) isEvictionEnabled() bool {
+	return s.options.SiteMap.GetMap().GetArchive().GetIsEvictionEnabled()
 }
 
 // canAudit is false while a catch-up or the comparison between the sites has yet to deliver files, which they do at less cost.

@@ -34,6 +34,10 @@ const (
 	Action_ACTION_POSTPONE Action = 4
 	// Confirms the node's copies of referenced files.
 	Action_ACTION_CONFIRM Action = 5
+	// These two need cluster version 5. The first returns what the shards that the node leads need of each file.
+	Action_ACTION_FIND Action = 6
+	// ACTION_DELETE for files that continue to exist in the archive.
+	Action_ACTION_EVICT Action = 7
 )
 
 // Enum value maps for Action.
@@ -45,6 +49,8 @@ var (
 		3: "ACTION_DELETE",
 		4: "ACTION_POSTPONE",
 		5: "ACTION_CONFIRM",
+		6: "ACTION_FIND",
+		7: "ACTION_EVICT",
 	}
 	Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -53,6 +59,8 @@ var (
 		"ACTION_DELETE":      3,
 		"ACTION_POSTPONE":    4,
 		"ACTION_CONFIRM":     5,
+		"ACTION_FIND":        6,
+		"ACTION_EVICT":       7,
 	}
 )
 
@@ -81,6 +89,58 @@ func (x Action) Number() protoreflect.EnumNumber {
 // Deprecated: Use Action.Descriptor instead.
 func (Action) EnumDescriptor() ([]byte, []int) {
 	return file_internal_store_gc_gc_proto_rawDescGZIP(), []int{0}
+}
+
+// FileNeed is what shards need of a file. Of several shards, the highest value counts.
+type FileNeed int32
+
+const (
+	// No envelope lists the file.
+	FileNeed_FILE_NEED_NONE FileNeed = 0
+	// Only one terminal envelope per shard lists it, whose bundle contains it.
+	FileNeed_FILE_NEED_BUNDLE FileNeed = 1
+	FileNeed_FILE_NEED_HOT    FileNeed = 2
+)
+
+// Enum value maps for FileNeed.
+var (
+	FileNeed_name = map[int32]string{
+		0: "FILE_NEED_NONE",
+		1: "FILE_NEED_BUNDLE",
+		2: "FILE_NEED_HOT",
+	}
+	FileNeed_value = map[string]int32{
+		"FILE_NEED_NONE":   0,
+		"FILE_NEED_BUNDLE": 1,
+		"FILE_NEED_HOT":    2,
+	}
+)
+
+func (x FileNeed) Enum() *FileNeed {
+	p := new(FileNeed)
+	*p = x
+	return p
+}
+
+func (x FileNeed) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FileNeed) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_store_gc_gc_proto_enumTypes[1].Descriptor()
+}
+
+func (FileNeed) Type() protoreflect.EnumType {
+	return &file_internal_store_gc_gc_proto_enumTypes[1]
+}
+
+func (x FileNeed) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FileNeed.Descriptor instead.
+func (FileNeed) EnumDescriptor() ([]byte, []int) {
+	return file_internal_store_gc_gc_proto_rawDescGZIP(), []int{1}
 }
 
 type FileState int32
@@ -117,11 +177,11 @@ func (x FileState) String() string {
 }
 
 func (FileState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_store_gc_gc_proto_enumTypes[1].Descriptor()
+	return file_internal_store_gc_gc_proto_enumTypes[2].Descriptor()
 }
 
 func (FileState) Type() protoreflect.EnumType {
-	return &file_internal_store_gc_gc_proto_enumTypes[1]
+	return &file_internal_store_gc_gc_proto_enumTypes[2]
 }
 
 func (x FileState) Number() protoreflect.EnumNumber {
@@ -130,7 +190,7 @@ func (x FileState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileState.Descriptor instead.
 func (FileState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_store_gc_gc_proto_rawDescGZIP(), []int{1}
+	return file_internal_store_gc_gc_proto_rawDescGZIP(), []int{2}
 }
 
 // Request goes from a round to a node of its site. It may be repeated, reordered or arbitrarily late.
@@ -146,8 +206,10 @@ type Request struct {
 	// Both are from the node's previous reply to ACTION_LIST, and absent in the first request.
 	SettledCursor         []byte `protobuf:"bytes,6,opt,name=settled_cursor,json=settledCursor,proto3" json:"settled_cursor,omitempty"`
 	QueuedBeforeUnixMicro *int64 `protobuf:"varint,7,opt,name=queued_before_unix_micro,json=queuedBeforeUnixMicro,proto3,oneof" json:"queued_before_unix_micro,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// For ACTION_FIND: a file whose bundle cannot be read back has FILE_NEED_HOT.
+	VerifiesBundles bool `protobuf:"varint,380,opt,name=verifies_bundles,json=verifiesBundles,proto3" json:"verifies_bundles,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -229,13 +291,20 @@ func (x *Request) GetQueuedBeforeUnixMicro() int64 {
 	return 0
 }
 
+func (x *Request) GetVerifiesBundles() bool {
+	if x != nil {
+		return x.VerifiesBundles
+	}
+	return false
+}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For ACTION_CHECK and ACTION_DELETE, one per file.
 	States []FileState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=serafin.gc.v1.FileState" json:"states,omitempty"`
 	// The node has another placement version, and did nothing.
 	IsPlacementChanged bool `protobuf:"varint,2,opt,name=is_placement_changed,json=isPlacementChanged,proto3" json:"is_placement_changed,omitempty"`
-	// The other fields answer ACTION_LIST.
+	// These answer ACTION_LIST.
 	StartId       uint64 `protobuf:"fixed64,3,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
 	CandidateKeys []byte `protobuf:"bytes,4,opt,name=candidate_keys,json=candidateKeys,proto3" json:"candidate_keys,omitempty"`
 	Cursor        []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -244,8 +313,15 @@ type Reply struct {
 	QueuedBeforeUnixMicro int64 `protobuf:"varint,7,opt,name=queued_before_unix_micro,json=queuedBeforeUnixMicro,proto3" json:"queued_before_unix_micro,omitempty"`
 	// Those of candidate_keys whose copy is unconfirmed. There are none before cluster version 5.
 	UnconfirmedKeys []byte `protobuf:"bytes,8,opt,name=unconfirmed_keys,json=unconfirmedKeys,proto3" json:"unconfirmed_keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// These answer ACTION_FIND. needs has one element per file.
+	Needs []FileNeed `protobuf:"varint,380,rep,packed,name=needs,proto3,enum=serafin.gc.v1.FileNeed" json:"needs,omitempty"`
+	// The shards that have answered. Each is in sync, and has committed the request's epoch.
+	Shards            []uint32 `protobuf:"varint,381,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	IsEvictionEnabled bool     `protobuf:"varint,382,opt,name=is_eviction_enabled,json=isEvictionEnabled,proto3" json:"is_eviction_enabled,omitempty"`
+	// The archive did not show its identity.
+	HasArchiveFailed bool `protobuf:"varint,383,opt,name=has_archive_failed,json=hasArchiveFailed,proto3" json:"has_archive_failed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -334,11 +410,39 @@ func (x *Reply) GetUnconfirmedKeys() []byte {
 	return nil
 }
 
+func (x *Reply) GetNeeds() []FileNeed {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+func (x *Reply) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Reply) GetIsEvictionEnabled() bool {
+	if x != nil {
+		return x.IsEvictionEnabled
+	}
+	return false
+}
+
+func (x *Reply) GetHasArchiveFailed() bool {
+	if x != nil {
+		return x.HasArchiveFailed
+	}
+	return false
+}
+
 var File_internal_store_gc_gc_proto protoreflect.FileDescriptor
 
 const file_internal_store_gc_gc_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/store/gc/gc.proto\x12\rserafin.gc.v1\"\xb5\x02\n" +
+	"\x1ainternal/store/gc/gc.proto\x12\rserafin.gc.v1\"\xe1\x02\n" +
 	"\aRequest\x12-\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x15.serafin.gc.v1.ActionR\x06action\x12\x1b\n" +
 	"\tfile_keys\x18\x02 \x01(\fR\bfileKeys\x12\x19\n" +
@@ -346,8 +450,9 @@ const file_internal_store_gc_gc_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12+\n" +
 	"\x11placement_version\x18\x05 \x01(\x04R\x10placementVersion\x12%\n" +
 	"\x0esettled_cursor\x18\x06 \x01(\fR\rsettledCursor\x12<\n" +
-	"\x18queued_before_unix_micro\x18\a \x01(\x03H\x00R\x15queuedBeforeUnixMicro\x88\x01\x01B\x1b\n" +
-	"\x19_queued_before_unix_micro\"\xc4\x02\n" +
+	"\x18queued_before_unix_micro\x18\a \x01(\x03H\x00R\x15queuedBeforeUnixMicro\x88\x01\x01\x12*\n" +
+	"\x10verifies_bundles\x18\xfc\x02 \x01(\bR\x0fverifiesBundlesB\x1b\n" +
+	"\x19_queued_before_unix_micro\"\xed\x03\n" +
 	"\x05Reply\x120\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x18.serafin.gc.v1.FileStateR\x06states\x120\n" +
 	"\x14is_placement_changed\x18\x02 \x01(\bR\x12isPlacementChanged\x12\x19\n" +
@@ -356,14 +461,24 @@ const file_internal_store_gc_gc_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x127\n" +
 	"\x18queued_before_unix_micro\x18\a \x01(\x03R\x15queuedBeforeUnixMicro\x12)\n" +
-	"\x10unconfirmed_keys\x18\b \x01(\fR\x0funconfirmedKeys*\x7f\n" +
+	"\x10unconfirmed_keys\x18\b \x01(\fR\x0funconfirmedKeys\x12.\n" +
+	"\x05needs\x18\xfc\x02 \x03(\x0e2\x17.serafin.gc.v1.FileNeedR\x05needs\x12\x17\n" +
+	"\x06shards\x18\xfd\x02 \x03(\rR\x06shards\x12/\n" +
+	"\x13is_eviction_enabled\x18\xfe\x02 \x01(\bR\x11isEvictionEnabled\x12-\n" +
+	"\x12has_archive_failed\x18\xff\x02 \x01(\bR\x10hasArchiveFailed*\xa2\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vACTION_LIST\x10\x01\x12\x10\n" +
 	"\fACTION_CHECK\x10\x02\x12\x11\n" +
 	"\rACTION_DELETE\x10\x03\x12\x13\n" +
 	"\x0fACTION_POSTPONE\x10\x04\x12\x12\n" +
-	"\x0eACTION_CONFIRM\x10\x05*U\n" +
+	"\x0eACTION_CONFIRM\x10\x05\x12\x0f\n" +
+	"\vACTION_FIND\x10\x06\x12\x10\n" +
+	"\fACTION_EVICT\x10\a*G\n" +
+	"\bFileNeed\x12\x12\n" +
+	"\x0eFILE_NEED_NONE\x10\x00\x12\x14\n" +
+	"\x10FILE_NEED_BUNDLE\x10\x01\x12\x11\n" +
+	"\rFILE_NEED_HOT\x10\x02*U\n" +
 	"\tFileState\x12\x17\n" +
 	"\x13FILE_STATE_RETAINED\x10\x00\x12\x18\n" +
 	"\x14FILE_STATE_DELETABLE\x10\x01\x12\x15\n" +
@@ -381,22 +496,24 @@ func file_internal_store_gc_gc_proto_rawDescGZIP() []byte {
 	return file_internal_store_gc_gc_proto_rawDescData
 }
 
-var file_internal_store_gc_gc_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_store_gc_gc_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_store_gc_gc_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_store_gc_gc_proto_goTypes = []any{
 	(Action)(0),     // 0: serafin.gc.v1.Action
-	(FileState)(0),  // 1: serafin.gc.v1.FileState
-	(*Request)(nil), // 2: serafin.gc.v1.Request
-	(*Reply)(nil),   // 3: serafin.gc.v1.Reply
+	(FileNeed)(0),   // 1: serafin.gc.v1.FileNeed
+	(FileState)(0),  // 2: serafin.gc.v1.FileState
+	(*Request)(nil), // 3: serafin.gc.v1.Request
+	(*Reply)(nil),   // 4: serafin.gc.v1.Reply
 }
 var file_internal_store_gc_gc_proto_depIdxs = []int32{
 	0, // 0: serafin.gc.v1.Request.action:type_name -> serafin.gc.v1.Action
-	1, // 1: serafin.gc.v1.Reply.states:type_name -> serafin.gc.v1.FileState
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: serafin.gc.v1.Reply.states:type_name -> serafin.gc.v1.FileState
+	1, // 2: serafin.gc.v1.Reply.needs:type_name -> serafin.gc.v1.FileNeed
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_gc_gc_proto_init() }
@@ -410,7 +527,7 @@ func file_internal_store_gc_gc_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_gc_gc_proto_rawDesc), len(file_internal_store_gc_gc_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,

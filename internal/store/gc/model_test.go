@@ -48,6 +48,29 @@ func (n *modelNode) DeleteFiles(keys []ids.FileKey, condition pack.DeleteConditi
 	return n.Store.DeleteFiles(keys, condition)
 }
 
+func (n *modelNode) EvictFiles(keys []ids.FileKey, condition pack.DeleteCondition) ([]bool, error) {
+	return n.DeleteFiles(keys, condition)
+}
+
+// findNeeds follows the contract of ACTION_FIND.
+func (n *modelNode) findNeeds(request *Request) *Reply {
+	keys, _ := decodeKeys(request.FileKeys)
+	reply, removedRule := &Reply{Needs: make([]FileNeed, len(keys)), IsEvictionEnabled: true}, n.site.world.removedRule
+	for index, state := range n.site.shards {
+		if n.site.getLeader(index) != n {
+			continue
+		}
+		canAnswer := (len(state.expressReferences) == 0 || removedRule == ruleInSync) && state.epoch >= request.Epoch
+		if canAnswer || removedRule == ruleEveryShard {
+			reply.Shards = append(reply.Shards, uint32(index))
+		}
+		for position := 0; position < len(keys) && canAnswer; position++ {
+			reply.Needs[position] = max(reply.Needs[position], state.getNeed(keys[position], request.VerifiesBundles, removedRule))
+		}
+	}
+	return reply
+}
+
 // restartNode loses the pins, and takes the floor from a copy of the site map that may be stale.
 func (n *modelNode) restartNode() {
 	w := n.site.world
@@ -87,6 +110,8 @@ func (n *modelNode) serveRequest(request *Request) *Reply {
 		return nil
 	}
 	switch rule := n.site.world.removedRule; {
+	case request.Action == Action_ACTION_FIND:
+		return n.findNeeds(request)
 	case rule == ruleStartID:
 		request.StartId = n.replica.startID
 	case rule == rulePlacementVersion:
@@ -109,6 +134,32 @@ type modelShard struct {
 	expressReferences map[ids.FileKey]int
 	released          []*shard.ReleasedFiles
 	releasedSequence  uint64
+	// locators counts the references whose envelope has a locator, and intactBundles those whose bundle can be read.
+	locators, intactBundles map[ids.FileKey]int
+}
+
+func (s *modelShard) getNeed(key ids.FileKey, verifiesBundles bool, removedRule rule) FileNeed {
+	switch {
+	case s.references[key] == 0:
+		return FileNeed_FILE_NEED_NONE
+	case s.locators[key] == 0, s.references[key] > 1 && removedRule != ruleOnlyReference, verifiesBundles && s.intactBundles[key] == 0 && removedRule != ruleVerifyBundle:
+		return FileNeed_FILE_NEED_HOT
+	default:
+		return FileNeed_FILE_NEED_BUNDLE
+	}
+}
+
+// archiveReference commits a locator for one reference to key. The result removes it.
+func (s *modelShard) archiveReference(key ids.FileKey, isIntact bool) (eraseBundle func()) {
+	if s.locators[key]++; isIntact {
+		s.intactBundles[key]++
+	}
+	s.queueFile(key)
+	return func() {
+		if removeReference(s.locators, key); isIntact {
+			removeReference(s.intactBundles, key)
+		}
+	}
 }
 
 func (s *modelShard) serveRequest(request *shard.CleanupRequest, removedRule rule) *shard.CleanupReply {
@@ -139,6 +190,10 @@ func removeReference(references map[ids.FileKey]int, key ids.FileKey) {
 
 func (s *modelShard) releaseFile(key ids.FileKey) {
 	removeReference(s.references, key)
+	s.queueFile(key)
+}
+
+func (s *modelShard) queueFile(key ids.FileKey) {
 	s.releasedSequence++
 	s.released = append(s.released, &shard.ReleasedFiles{Sequence: s.releasedSequence, FileKeys: [][]byte{key[:]}})
 }
@@ -163,7 +218,7 @@ func newModelSite(w *world) *modelSite {
 		w.t.Cleanup(func() { require.NoError(w.t, s.nodes[id].Close()) })
 	}
 	for index := range s.shards {
-		s.shards[index] = &modelShard{references: map[ids.FileKey]int{}, expressReferences: map[ids.FileKey]int{}}
+		s.shards[index] = &modelShard{references: map[ids.FileKey]int{}, expressReferences: map[ids.FileKey]int{}, locators: map[ids.FileKey]int{}, intactBundles: map[ids.FileKey]int{}}
 	}
 	s.files = &placement.Files{Version: 1, Groups: []placement.FileGroup{{Nodes: s.getNodes()[:modelListLength]}}}
 	return s
@@ -189,7 +244,8 @@ func (s *modelSite) commitEpoch() (uint64, error) {
 func (s *modelSite) callNodes(requests map[ids.NodeID]*Request) map[ids.NodeID]*Reply {
 	replies := map[ids.NodeID]*Reply{}
 	for _, id := range slices.Sorted(maps.Keys(requests)) {
-		if reply := sendRequest(s.world, func() *Reply { return s.nodes[id].serveRequest(requests[id]) }, requests[id].Action == Action_ACTION_DELETE); reply != nil {
+		isDelete := requests[id].Action == Action_ACTION_DELETE || requests[id].Action == Action_ACTION_EVICT
+		if reply := sendRequest(s.world, func() *Reply { return s.nodes[id].serveRequest(requests[id]) }, isDelete); reply != nil {
 			replies[id] = reply
 		}
 	}
@@ -215,6 +271,30 @@ func (s *modelSite) checkPeerSite(keys []ids.FileKey) ([]bool, error) {
 	return findRetained(s.peer, keys)
 }
 
+func (s *modelSite) searchPeerSite(keys []ids.FileKey) (*Reply, error) {
+	if s.world.isLinkCut {
+		return nil, errors.New("the link is cut")
+	}
+	return searchSite(s.peer, modelShardCount, &Request{Action: Action_ACTION_FIND, FileKeys: ids.JoinFileKeys(keys)})
+}
+
+// getLeader returns nil if all nodes are down.
+func (s *modelSite) getLeader(shardIndex int) *modelNode {
+	for offset := range modelNodeCount {
+		if node := s.nodes[ids.NodeID((shardIndex+offset)%modelNodeCount+1)]; !node.isDown {
+			return node
+		}
+	}
+	return nil
+}
+
+// needsHotCopy reports whether a reference to key has no intact bundle.
+func (s *modelSite) needsHotCopy(key ids.FileKey) bool {
+	return slices.ContainsFunc(s.shards[:], func(state *modelShard) bool {
+		return state.references[key]+state.expressReferences[key] > state.intactBundles[key]
+	})
+}
+
 func (s *modelSite) getHolders(key ids.FileKey) (holders []*modelNode) {
 	for _, id := range s.getNodes() {
 		if s.nodes[id].holdsFile(key) {
@@ -232,7 +312,7 @@ func (s *modelSite) checkInvariants(keys ...ids.FileKey) {
 	for _, key := range keys {
 		switch copyCount := len(s.getHolders(key)); {
 		case copyCount >= writeQuorum:
-		case s.isReferenced(key):
+		case s.needsHotCopy(key):
 			s.world.reportViolation(errReferencedFileLost, key, copyCount)
 		case s.world.now < s.graceEnds[key]:
 			s.world.reportViolation(errUploadLost, key, copyCount)
@@ -278,7 +358,7 @@ func (s *modelSite) acquirePin(target *modelShard, key ids.FileKey, canFetch boo
 		if !isDurable && !canFetch {
 			return false
 		}
-		if isDurable && !s.isReferenced(key) {
+		if isDurable && !s.needsHotCopy(key) {
 			s.disturbPin(key)
 		}
 		s.world.yieldRepeatedly(30)
@@ -376,4 +456,4 @@ func (s *modelSite) moveFiles() {
 	}
 }
 
-func (*modelSite) allowsMissedDeletes() bool { return true }
+func (*modelSite) hasExtendedRules() bool { return true }

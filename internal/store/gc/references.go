@@ -8,86 +8,114 @@ import (
 )
 
 const (
-	// shardsPerBatch shards are asked about a file at once. Later batches are not asked about a file found referenced.
+	// maxSearchAttempts covers a shard whose leader moves between two nodes during a search.
+	maxSearchAttempts = 2
+	// shardsPerBatch shards are asked about a page of files at once, before cluster version 5.
 	shardsPerBatch = 16
-	// nodesPerLane gives each node about eight concurrent requests.
-	nodesPerLane = 2
 )
 
-// lane takes a part of the candidates through all batches of shards. At any time, all lanes are at different batches.
-type lane struct {
-	// batch has not been asked about pending, and has no reference to unreferenced.
-	pending, unreferenced []ids.FileKey
-	batch                 []ids.Shard
+// searchSite sends one ACTION_FIND to each node, which answers for the shards that it leads. So the work of a node falls
+// with the number of nodes. The result has the highest need of any shard for each file.
+func searchSite(site site, shardCount int, request *Request) (*Reply, error) {
+	requests := map[ids.NodeID]*Request{}
+	for _, node := range site.getNodes() {
+		requests[node] = request
+	}
+	total, hasAnswered := &Reply{Needs: make([]FileNeed, len(request.FileKeys)/ids.FileKeyLength)}, map[uint32]bool{}
+	for _, reply := range site.callNodes(requests) {
+		if len(reply.Needs) != len(total.Needs) {
+			continue
+		}
+		for index, need := range reply.Needs {
+			total.Needs[index] = max(total.Needs[index], need)
+		}
+		for _, id := range reply.Shards {
+			hasAnswered[id] = true
+		}
+		total.IsEvictionEnabled = total.IsEvictionEnabled || reply.IsEvictionEnabled
+		total.HasArchiveFailed = total.HasArchiveFailed || reply.HasArchiveFailed
+	}
+	for id := range ids.Shard(shardCount) {
+		if !hasAnswered[uint32(id)] {
+			return nil, newShardError(id)
+		}
+	}
+	return total, nil
 }
 
-func (l *lane) getPage() []ids.FileKey { return l.pending[:min(len(l.pending), shard.MaxCleanupKeys)] }
-
-func (l *lane) hasPending() bool { return len(l.pending) > 0 }
-
-// applyReplies consumes the page.
-func (l *lane) applyReplies(replies map[ids.Shard]*shard.CleanupReply) error {
-	page := l.getPage()
-	for _, id := range l.batch {
-		if len(replies[id].GetIsReferenced()) != len(page) {
-			return newShardError(id)
-		}
+// findNeeds has the answer of every shard after it has committed the epoch. Any later reference to one of keys needs a pin
+// at the epoch or above.
+func (r *round) findNeeds(keys []ids.FileKey, verifiesBundles bool) (total *Reply, err error) {
+	if !r.site.hasExtendedRules() {
+		return r.askEachShard(keys)
 	}
-	for index, key := range page {
-		if !slices.ContainsFunc(l.batch, func(id ids.Shard) bool { return replies[id].IsReferenced[index] }) {
-			l.unreferenced = append(l.unreferenced, key)
-		}
-	}
-	l.pending = l.pending[len(page):]
-	return nil
-}
-
-// findUnreferenced returns the files for which every shard, after committing the epoch, has no reference.
-// Any later reference to one of them needs a pin at the epoch or above.
-func (r *round) findUnreferenced(keys []ids.FileKey) (unreferenced []ids.FileKey, err error) {
-	var shards []ids.Shard
-	for id := range ids.Shard(r.shardCount) {
-		shards = append(shards, id)
-	}
-	batches := slices.Collect(slices.Chunk(shards, shardsPerBatch))
-	laneCount := max(min(len(r.site.getNodes())/nodesPerLane, len(batches)), 1)
-	var lanes []*lane
-	for part := range slices.Chunk(keys, max((len(keys)+laneCount-1)/laneCount, shard.MaxCleanupKeys)) {
-		lanes = append(lanes, &lane{unreferenced: part})
-	}
-	for step := range batches {
-		for index, l := range lanes {
-			*l = lane{pending: l.unreferenced, batch: batches[(step+index)%len(batches)]}
-		}
-		for slices.ContainsFunc(lanes, (*lane).hasPending) {
-			if err := r.askShards(lanes); err != nil {
+	request := &Request{Action: Action_ACTION_FIND, FileKeys: ids.JoinFileKeys(keys), Epoch: r.epoch, VerifiesBundles: verifiesBundles}
+	for range maxSearchAttempts {
+		if !r.isEpochAtShards {
+			if _, err := r.askShards(r.listShards(), nil); err != nil {
 				return nil, err
 			}
 		}
+		total, err = searchSite(r.site, r.shardCount, request)
+		if r.isEpochAtShards = err == nil; err == nil {
+			break
+		}
 	}
-	for _, l := range lanes {
-		unreferenced = append(unreferenced, l.unreferenced...)
-	}
-	return unreferenced, nil
+	return total, err
 }
 
-// askShards sends one page of each lane.
-func (r *round) askShards(lanes []*lane) error {
+func (r *round) listShards() (shards []ids.Shard) {
+	for id := range ids.Shard(r.shardCount) {
+		shards = append(shards, id)
+	}
+	return shards
+}
+
+// askShards makes shards commit the epoch, and reports for each key whether one of them references it.
+func (r *round) askShards(shards []ids.Shard, keys []ids.FileKey) (isReferenced []bool, err error) {
+	request := &shard.CleanupRequest{Epoch: r.epoch, FileKeys: slices.Collect(slices.Chunk(ids.JoinFileKeys(keys), ids.FileKeyLength))}
 	requests := map[ids.Shard]*shard.CleanupRequest{}
-	for _, l := range lanes {
-		if !l.hasPending() {
-			continue
-		}
-		request := &shard.CleanupRequest{Epoch: r.epoch, FileKeys: slices.Collect(slices.Chunk(ids.JoinFileKeys(l.getPage()), ids.FileKeyLength))}
-		for _, id := range l.batch {
-			requests[id] = request
-		}
+	for _, id := range shards {
+		requests[id] = request
 	}
 	replies := r.site.callShards(requests)
-	for _, l := range lanes {
-		if err := l.applyReplies(replies); err != nil {
-			return err
+	isReferenced = make([]bool, len(keys))
+	for _, id := range shards {
+		if replies[id] == nil || len(replies[id].IsReferenced) != len(keys) {
+			return nil, newShardError(id)
+		}
+		for index, isFound := range replies[id].IsReferenced {
+			isReferenced[index] = isReferenced[index] || isFound
 		}
 	}
-	return nil
+	return isReferenced, nil
+}
+
+// askEachShard is findNeeds for a site in which a node may not know ACTION_FIND.
+func (r *round) askEachShard(keys []ids.FileKey) (*Reply, error) {
+	total := &Reply{Needs: make([]FileNeed, len(keys))}
+	for start := 0; start < len(keys); start += shard.MaxCleanupKeys {
+		for shards := range slices.Chunk(r.listShards(), shardsPerBatch) {
+			isReferenced, err := r.askShards(shards, keys[start:min(start+shard.MaxCleanupKeys, len(keys))])
+			if err != nil {
+				return nil, err
+			}
+			for index, isFound := range isReferenced {
+				if isFound {
+					total.Needs[start+index] = FileNeed_FILE_NEED_HOT
+				}
+			}
+		}
+	}
+	return total, nil
+}
+
+// selectKeys returns the keys whose element of needs is one of selected.
+func selectKeys(keys []ids.FileKey, needs []FileNeed, selected ...FileNeed) (matches []ids.FileKey) {
+	for index, key := range keys {
+		if slices.Contains(selected, needs[index]) {
+			matches = append(matches, key)
+		}
+	}
+	return matches
 }

@@ -19,6 +19,8 @@ type Store interface {
 	ConfirmFiles(keys []ids.FileKey) error
 	CanDelete(key ids.FileKey, condition pack.DeleteCondition) (bool, error)
 	DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondition) (isDeleted []bool, err error)
+	// EvictFiles is DeleteFiles for files that continue to exist.
+	EvictFiles(keys []ids.FileKey, condition pack.DeleteCondition) (isDeleted []bool, err error)
 }
 
 // replica is a node's side of a round. It keeps no state between requests.
@@ -40,7 +42,7 @@ func (r *replica) serveRequest(request *Request) (*Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	if (request.Action == Action_ACTION_DELETE || request.SettledCursor != nil) && request.StartId != r.startID {
+	if (request.Action == Action_ACTION_DELETE || request.Action == Action_ACTION_EVICT || request.SettledCursor != nil) && request.StartId != r.startID {
 		return nil, fmt.Errorf("request has start id %x, but the node has restarted with %x", request.StartId, r.startID)
 	}
 	switch request.Action {
@@ -50,7 +52,7 @@ func (r *replica) serveRequest(request *Request) (*Reply, error) {
 		return &Reply{}, r.store.AddCandidates(keys, r.store.GetTime())
 	case Action_ACTION_CONFIRM:
 		return &Reply{}, r.store.ConfirmFiles(keys)
-	case Action_ACTION_CHECK, Action_ACTION_DELETE:
+	case Action_ACTION_CHECK, Action_ACTION_DELETE, Action_ACTION_EVICT:
 		condition := pack.DeleteCondition{Epoch: request.Epoch, UploadedBefore: r.getGraceCutoff()}
 		if request.PlacementVersion != r.getPlacementVersion() {
 			return &Reply{IsPlacementChanged: true}, nil
@@ -58,7 +60,10 @@ func (r *replica) serveRequest(request *Request) (*Reply, error) {
 		if request.Action == Action_ACTION_CHECK {
 			return r.checkFiles(keys, condition)
 		}
-		return r.deleteFiles(keys, condition)
+		if request.Action == Action_ACTION_EVICT {
+			return deleteInPages(keys, condition, r.store.EvictFiles)
+		}
+		return deleteInPages(keys, condition, r.store.DeleteFiles)
 	default:
 		return nil, fmt.Errorf("request has unknown action %d", request.Action)
 	}
@@ -100,10 +105,10 @@ func (r *replica) checkFiles(keys []ids.FileKey, condition pack.DeleteCondition)
 	return reply, nil
 }
 
-func (r *replica) deleteFiles(keys []ids.FileKey, condition pack.DeleteCondition) (*Reply, error) {
+func deleteInPages(keys []ids.FileKey, condition pack.DeleteCondition, deletePage func([]ids.FileKey, pack.DeleteCondition) ([]bool, error)) (*Reply, error) {
 	var results []bool
 	for page := range slices.Chunk(keys, maxRequestKeys) {
-		pageResults, err := r.store.DeleteFiles(page, condition)
+		pageResults, err := deletePage(page, condition)
 		if err != nil {
 			return nil, err
 		}

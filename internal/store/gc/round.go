@@ -1,7 +1,8 @@
-// Package gc deletes the files of a site that no envelope references. docs/cleanup.md has the rules.
+// Package gc deletes the files of a site that no envelope references, and evicts those that its archive holds.
+// docs/cleanup.md has the rules.
 //
-// round.go, sources.go, copies.go and replica.go hold the decisions. They have no I/O, goroutine or
-// wall clock, so a simulation can run them under any schedule. service.go connects them to a node.
+// round.go, sources.go, references.go, copies.go, eviction.go and replica.go hold the decisions. They have no I/O, goroutine or
+// wall clock, so a simulation can run them under any schedule. service.go and needs.go connect them to a node.
 package gc
 
 import (
@@ -22,18 +23,20 @@ var errPlacementChanged = errors.New("the file placement has changed")
 type site interface {
 	getNodes() []ids.NodeID
 	getPlacement() *placement.Files
-	// allowsMissedDeletes is false before cluster version 5, when a silent node would later serve its copy of a deleted file.
-	allowsMissedDeletes() bool
+	// hasExtendedRules is false before cluster version 5, when a silent node would later serve its copy of a deleted file.
+	hasExtendedRules() bool
 	// commitEpoch returns an epoch above every one that the site has used.
 	commitEpoch() (uint64, error)
 	callNodes(map[ids.NodeID]*Request) map[ids.NodeID]*Reply
 	callShards(map[ids.Shard]*shard.CleanupRequest) map[ids.Shard]*shard.CleanupReply
 	// checkPeerSite returns the result of findRetained at the peer site.
 	checkPeerSite(keys []ids.FileKey) (isRetained []bool, err error)
+	// searchPeerSite returns the result of searchSite at the peer site.
+	searchPeerSite(keys []ids.FileKey) (*Reply, error)
 }
 
 // roundTotals counts files. A file that several batches contain is counted in each.
-type roundTotals struct{ candidateCount, deletedCount, postponedCount int }
+type roundTotals struct{ candidateCount, deletedCount, evictedCount, postponedCount int }
 
 // round is one pass over the candidates that are due at its start. Any number may run at once.
 type round struct {
@@ -44,8 +47,12 @@ type round struct {
 	placement       *placement.Files
 	sources         *sources
 	// epoch is 0 until the round has found a candidate, so an idle site commits no epochs.
-	epoch  uint64
-	totals roundTotals
+	epoch uint64
+	// isEpochAtShards means that every shard has committed epoch.
+	isEpochAtShards bool
+	// hasArchiveFailed postpones the round's further evictions.
+	hasArchiveFailed bool
+	totals           roundTotals
 }
 
 // runRound returns nil if the round completed. After an error, the unsettled candidates stay queued.
@@ -54,11 +61,13 @@ func runRound(site site, self ids.NodeID, shardCount, deleteBatchSize int) (roun
 	r.sources = newSources(site, site.getNodes(), shardCount)
 	for r.sources.hasMore() {
 		candidates, err := r.sources.readBatch()
-		if err == nil && len(candidates) > 0 {
-			err = r.settleCandidates(candidates)
-		}
 		if err != nil {
 			return r.totals, err
+		}
+		for part := range slices.Chunk(candidates, maxBatchKeys) {
+			if err := r.settleCandidates(part); err != nil {
+				return r.totals, err
+			}
 		}
 	}
 	return r.totals, nil
@@ -72,13 +81,21 @@ func (r *round) settleCandidates(candidates []ids.FileKey) (err error) {
 		}
 	}
 	r.totals.candidateCount += len(candidates)
-	unreferenced, err := r.findUnreferenced(candidates)
+	found, err := r.findNeeds(candidates, false)
 	if err != nil {
 		return err
 	}
-	r.confirmCopies(unreferenced)
-	for keys := range slices.Chunk(unreferenced, r.deleteBatchSize) {
-		remaining, err := r.deleteFiles(keys)
+	r.confirmCopies(selectKeys(candidates, found.Needs, FileNeed_FILE_NEED_HOT))
+	if err := r.removeFiles(selectKeys(candidates, found.Needs, FileNeed_FILE_NEED_NONE), r.deleteFiles); err != nil {
+		return err
+	}
+	return r.removeFiles(selectKeys(candidates, found.Needs, FileNeed_FILE_NEED_BUNDLE), r.evictFiles)
+}
+
+// removeFiles passes keys to removeBatch in batches, and postpones those that it returns.
+func (r *round) removeFiles(keys []ids.FileKey, removeBatch func([]ids.FileKey) ([]ids.FileKey, error)) error {
+	for batch := range slices.Chunk(keys, r.deleteBatchSize) {
+		remaining, err := removeBatch(batch)
 		if err != nil {
 			return err
 		}
@@ -89,13 +106,13 @@ func (r *round) settleCandidates(candidates []ids.FileKey) (err error) {
 	return nil
 }
 
-// confirmCopies confirms the copies of the batch's referenced files, so that their downloads stop asking the peer site and the shards.
-func (r *round) confirmCopies(unreferenced []ids.FileKey) {
-	sorted, requests := slices.SortedFunc(slices.Values(unreferenced), ids.CompareFileKeys), map[ids.NodeID]*Request{}
+// confirmCopies confirms the copies of the ascending neededKeys, so that their downloads stop asking the peer site and the shards.
+func (r *round) confirmCopies(neededKeys []ids.FileKey) {
+	requests := map[ids.NodeID]*Request{}
 	for node, keys := range r.sources.unconfirmedKeys {
-		keys = slices.DeleteFunc(keys, func(key ids.FileKey) bool {
-			_, isUnreferenced := slices.BinarySearchFunc(sorted, key, ids.CompareFileKeys)
-			return isUnreferenced
+		keys = slices.DeleteFunc(slices.Clone(keys), func(key ids.FileKey) bool {
+			_, isNeeded := slices.BinarySearchFunc(neededKeys, key, ids.CompareFileKeys)
+			return !isNeeded
 		})
 		if len(keys) > 0 {
 			requests[node] = &Request{Action: Action_ACTION_CONFIRM, FileKeys: ids.JoinFileKeys(keys)}
@@ -115,6 +132,11 @@ func newShardError(id ids.Shard) error {
 
 // deleteFiles deletes unreferenced files, and returns those that a node may still hold.
 func (r *round) deleteFiles(keys []ids.FileKey) (remaining []ids.FileKey, err error) {
+	return r.deleteCopies(keys, Action_ACTION_DELETE, &r.totals.deletedCount)
+}
+
+// deleteCopies adds the number of files whose last copies action has deleted to fileCount.
+func (r *round) deleteCopies(keys []ids.FileKey, action Action, fileCount *int) (remaining []ids.FileKey, err error) {
 	if r.site.getPlacement().Version != r.placement.Version {
 		return nil, errPlacementChanged
 	}
@@ -130,7 +152,7 @@ func (r *round) deleteFiles(keys []ids.FileKey) (remaining []ids.FileKey, err er
 	}
 	targets := map[ids.NodeID][]int{}
 	for index, file := range files {
-		if !file.isRetained() && !isRetainedAtPeer[index] && (file.getSilentCount() == 0 || r.site.allowsMissedDeletes()) {
+		if !file.isRetained() && !isRetainedAtPeer[index] && (file.getSilentCount() == 0 || r.site.hasExtendedRules()) {
 			for _, node := range file.deletableNodes {
 				targets[node] = append(targets[node], index)
 			}
@@ -138,7 +160,7 @@ func (r *round) deleteFiles(keys []ids.FileKey) (remaining []ids.FileKey, err er
 	}
 	deletedCounts := make([]int, len(keys))
 	err = callForFiles(r.site, keys, targets, func(node ids.NodeID) *Request {
-		return &Request{Action: Action_ACTION_DELETE, Epoch: r.epoch, StartId: r.sources.startIDs[node], PlacementVersion: r.placement.Version}
+		return &Request{Action: action, Epoch: r.epoch, StartId: r.sources.startIDs[node], PlacementVersion: r.placement.Version}
 	}, func(_ ids.NodeID, index int, state FileState) {
 		if state == FileState_FILE_STATE_ABSENT {
 			deletedCounts[index]++
@@ -148,7 +170,7 @@ func (r *round) deleteFiles(keys []ids.FileKey) (remaining []ids.FileKey, err er
 		if file.absentCount+deletedCounts[index] < file.nodeCount {
 			remaining = append(remaining, keys[index])
 		} else if deletedCounts[index] > 0 {
-			r.totals.deletedCount++
+			*fileCount++
 		}
 	}
 	return remaining, err

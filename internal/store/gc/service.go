@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"serafin.example/store/internal/archive/sitearchive"
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
@@ -27,6 +28,7 @@ const (
 	// methodCallNode takes a Request and returns a Reply.
 	methodCallNode = transport.MethodGCCallNode
 	// methodCheckSite takes a Request with file_keys only, and returns a Reply with the site's states.
+	// With ACTION_FIND it returns the site's needs.
 	methodCheckSite = transport.MethodGCCheckSite
 )
 
@@ -50,6 +52,9 @@ type Options struct {
 	GracePeriod, Interval time.Duration
 	// CheckQuarantinesEmpty fails while a quarantined replica of this site may reference files that no live shard does.
 	CheckQuarantinesEmpty func(context.Context) error
+	Archives              *sitearchive.Provider
+	// ReportBundleDamage takes an envelope whose bundle is missing or damaged. It must not block.
+	ReportBundleDamage func(ids.EnvelopeKey)
 }
 
 // Service answers the calls of rounds, and runs its site's rounds while this node leads the site map.
@@ -59,18 +64,19 @@ type Service struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 	handlerSlots *semaphore.Weighted
+	archiveSlots *semaphore.Weighted
 	runner       sync.WaitGroup
 }
 
 // New registers the handlers and schedules the first round. The site map must have started.
 func New(options Options) *Service {
-	s := &Service{options: options, handlerSlots: semaphore.NewWeighted(maxHandlerCount)}
+	s := &Service{options: options, handlerSlots: semaphore.NewWeighted(maxHandlerCount), archiveSlots: semaphore.NewWeighted(maxBundleReads)}
 	s.replica = replica{
 		store: options.Store, startID: rand.Uint64() | 1, gracePeriod: options.GracePeriod,
 		getPlacementVersion: func() uint64 { return s.getPlacement().Version },
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.registerHandler(methodCallNode, transport.ScopeSite, s.replica.serveRequest)
+	s.registerHandler(methodCallNode, transport.ScopeSite, s.serveNodeRequest)
 	s.registerHandler(methodCheckSite, transport.ScopeCluster, s.serveSiteCheck)
 	s.runner.Go(s.runRounds)
 	return s
@@ -103,7 +109,7 @@ func (s *Service) runAndCountRound() error {
 	totals, err := runRound(s, s.options.Transport.GetSelf(), s.options.ShardCount, getDeleteBatchSize(len(s.getNodes())))
 	if totals.candidateCount > 0 {
 		slog.Info("cleanup round ended", "candidate_count", totals.candidateCount, "deleted_count", totals.deletedCount,
-			"postponed_count", totals.postponedCount, "duration", time.Since(startTime), "error", err)
+			"evicted_count", totals.evictedCount, "postponed_count", totals.postponedCount, "duration", time.Since(startTime), "error", err)
 	}
 	if err != nil {
 		return err
@@ -137,7 +143,17 @@ func (s *Service) registerHandler(method transport.Method, scope transport.Scope
 	})
 }
 
+func (s *Service) serveNodeRequest(request *Request) (*Reply, error) {
+	if request.Action == Action_ACTION_FIND {
+		return s.serveSearch(request)
+	}
+	return s.replica.serveRequest(request)
+}
+
 func (s *Service) serveSiteCheck(request *Request) (*Reply, error) {
+	if request.Action == Action_ACTION_FIND {
+		return searchSite(s, s.options.ShardCount, &Request{Action: Action_ACTION_FIND, FileKeys: request.FileKeys})
+	}
 	keys, err := decodeKeys(request.FileKeys)
 	if err = errors.Join(err, s.options.CheckQuarantinesEmpty(s.ctx)); err != nil {
 		return nil, err
@@ -158,7 +174,7 @@ func (s *Service) getPlacement() *placement.Files {
 	return s.options.SiteMap.GetMap().GetFilePlacement()
 }
 
-func (s *Service) allowsMissedDeletes() bool {
+func (s *Service) hasExtendedRules() bool {
 	return s.options.Transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules)
 }
 
@@ -207,7 +223,11 @@ func (s *Service) startNodeCall(node ids.NodeID, method transport.Method, reques
 	if len(request.FileKeys) > maxRequestKeys*ids.FileKeyLength {
 		channel = transport.ChannelBulkBacklog // No client's request may queue behind it.
 	}
-	s.options.Transport.StartCall(node, channel, method, callTimeout, func(payload []byte, err error) {
+	timeout := callTimeout
+	if request.VerifiesBundles {
+		timeout += verificationTimeout + 2*identityTimeout
+	}
+	s.options.Transport.StartCall(node, channel, method, timeout, func(payload []byte, err error) {
 		reply := new(Reply)
 		if err = errors.Join(err, reply.UnmarshalVT(payload)); err != nil {
 			slog.Debug("cleanup call failed", "target", node, "error", err)
@@ -230,11 +250,8 @@ func (s *Service) callShards(requests map[ids.Shard]*shard.CleanupRequest) map[i
 	})
 }
 
-func (s *Service) checkPeerSite(keys []ids.FileKey) (isRetained []bool, err error) {
-	// This is the last call before a delete.
-	if err := s.options.CheckQuarantinesEmpty(s.ctx); err != nil {
-		return nil, err
-	}
+// callPeerSite sends request to a random live node of the peer site.
+func (s *Service) callPeerSite(request *Request) (*Reply, error) {
 	liveNodes := slices.DeleteFunc(slices.Clone(s.options.GetPeerNodes()), func(node ids.NodeID) bool { return !s.options.Liveness.IsUp(node) })
 	if len(liveNodes) == 0 {
 		return nil, errors.New("no node of the peer site is up")
@@ -242,14 +259,31 @@ func (s *Service) checkPeerSite(keys []ids.FileKey) (isRetained []bool, err erro
 	partner := liveNodes[rand.IntN(len(liveNodes))]
 	// callAll would pause for the round trip. The partner pauses after its own calls.
 	replies := make(chan *Reply, 1)
-	s.startNodeCall(partner, methodCheckSite, &Request{FileKeys: ids.JoinFileKeys(keys)}, func(reply *Reply) { replies <- reply })
+	s.startNodeCall(partner, methodCheckSite, request, func(reply *Reply) { replies <- reply })
 	var reply *Reply
 	select {
 	case reply = <-replies:
 	case <-s.ctx.Done():
 	}
-	if len(reply.GetStates()) != len(keys) {
-		return nil, fmt.Errorf("node %s did not check the upload times at the peer site", partner)
+	if keyCount := len(request.FileKeys) / ids.FileKeyLength; request.Action == Action_ACTION_FIND && len(reply.GetNeeds()) != keyCount ||
+		request.Action != Action_ACTION_FIND && len(reply.GetStates()) != keyCount {
+		return nil, fmt.Errorf("node %s did not answer for %d files at the peer site", partner, keyCount)
+	}
+	return reply, nil
+}
+
+func (s *Service) searchPeerSite(keys []ids.FileKey) (*Reply, error) {
+	return s.callPeerSite(&Request{Action: Action_ACTION_FIND, FileKeys: ids.JoinFileKeys(keys)})
+}
+
+func (s *Service) checkPeerSite(keys []ids.FileKey) (isRetained []bool, err error) {
+	// This is the last call before a delete.
+	if err := s.options.CheckQuarantinesEmpty(s.ctx); err != nil {
+		return nil, err
+	}
+	reply, err := s.callPeerSite(&Request{FileKeys: ids.JoinFileKeys(keys)})
+	if err != nil {
+		return nil, err
 	}
 	for _, state := range reply.States {
 		isRetained = append(isRetained, state != FileState_FILE_STATE_DELETABLE)

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +41,8 @@ const (
 	ruleRecoveryGap      rule = "a recovered site map skips epochs"
 	rulePostpone         rule = "an unsettled candidate is queued again"
 	ruleReleasedList     rule = "a purge queues its files"
+	ruleOnlyReference    rule = "a file with two references in a shard stays hot"
+	ruleVerifyBundle     rule = "an eviction verifies the bundles"
 )
 
 // faultSet selects the faults of a run. Runs with few kinds reach states that the others would mask.
@@ -50,6 +53,8 @@ const (
 	faultRestart
 	faultMove
 	faultRecovery
+	// faultArchive archives most envelopes, some into a damaged bundle.
+	faultArchive
 	allFaults = faultNetwork | faultRestart | faultMove | faultRecovery
 )
 
@@ -89,7 +94,7 @@ type world struct {
 
 	violation                         error
 	completedRoundCount, deletedCount int
-	referenceCount                    int
+	referenceCount, evictedCount      int
 }
 
 func newWorld(t *testing.T, seed uint64, gracePeriod time.Duration, removedRule rule) *world {
@@ -169,6 +174,7 @@ func sendRequest[Result any](w *world, deliver func() *Result, isDelete bool) *R
 
 func (w *world) runSiteRound(s *modelSite) error {
 	totals, err := runRound(s, s.getNodes()[w.random.IntN(modelNodeCount)], modelShardCount, getDeleteBatchSize(modelNodeCount))
+	w.evictedCount += totals.evictedCount
 	if w.deletedCount += totals.deletedCount; err == nil {
 		w.completedRoundCount++
 	}
@@ -197,12 +203,24 @@ func (w *world) runEnvelope(home *modelSite, key ids.FileKey) {
 	}
 	mirrorShard.references[key]++
 	home.peer.checkInvariants(key)
+	eraseAtHome, eraseAtMirror := w.archiveEnvelope(homeShard, key), w.archiveEnvelope(mirrorShard, key)
 	if w.random.IntN(20) > 0 {
 		w.yieldRepeatedly(60)
+		eraseAtMirror()
 		mirrorShard.releaseFile(key)
 		w.yieldRepeatedly(10)
+		eraseAtHome()
 		homeShard.releaseFile(key)
 	}
+}
+
+func (w *world) archiveEnvelope(target *modelShard, key ids.FileKey) (eraseBundle func()) {
+	if !w.hasFault(faultArchive, 90) {
+		return func() {}
+	}
+	eraseBundle = target.archiveReference(key, !w.hasFault(faultArchive, 20))
+	w.yieldRepeatedly(200)
+	return eraseBundle
 }
 
 func (w *world) startRandomWork(s *modelSite, key ids.FileKey) {
@@ -315,6 +333,20 @@ func TestSimulationKeepsUsedFilesAndCollectsTheRest(t *testing.T) {
 	}
 }
 
+func TestSimulationEvictsOnlyFilesWithIntactBundles(t *testing.T) {
+	var evictedCount atomic.Int64
+	t.Cleanup(func() { require.Positive(t, evictedCount.Load()) })
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w := runSimulation(t, seed, faultArchive|[]faultSet{faultNetwork, allFaults}[seed%2], "")
+			require.NoError(t, w.violation)
+			t.Logf("%d evicted files", w.evictedCount)
+			evictedCount.Add(int64(w.evictedCount))
+		})
+	}
+}
+
 func TestSimulationFailsWithoutEachRule(t *testing.T) {
 	const maxSeedCount = 30
 	for removedRule, test := range map[rule]struct {
@@ -329,6 +361,8 @@ func TestSimulationFailsWithoutEachRule(t *testing.T) {
 		ruleStartID:          {faultRestart, errReferencedFileLost},
 		ruleRecoveryGap:      {faultRestart | faultRecovery, errReferencedFileLost},
 		rulePlacementVersion: {faultMove, errReferencedFileLost},
+		ruleOnlyReference:    {faultArchive, errReferencedFileLost},
+		ruleVerifyBundle:     {faultArchive, errReferencedFileLost},
 		ruleGraceAtDelete:    {0, errUploadLost},
 		rulePostpone:         {0, errFileLeaked},
 		ruleReleasedList:     {0, errFileLeaked},
