@@ -203,3 +203,37 @@ func TestDeclarationPromotesAnOwedFileFromAnotherEnvelopesBundle(t *testing.T) {
 		f.requireAllFiles("b")
 	}, withArchiveAfter(0))
 }
+
+// Site b archives both envelopes without their shared document, which it still owes.
+func TestDeclarationRemovesStepsWhoseFileNoBundleContains(t *testing.T) {
+	runArchiverTest(t, func(t *testing.T, f *archiverFixture) {
+		f.waitUntilArchived("a", "b")
+		f.InjectFaults("kill b")
+		f.WaitForState("a", client.StateAlone)
+		document := history.NewFile(archivedOriginalSize)
+		for _, create := range f.SendConcurrently("a", 2, func(int) scenario.AttemptFunc { return f.NewCreate(document) }) {
+			f.envelopeIDs = append(f.envelopeIDs, f.WaitForSuccess("a", f.NewAction(create.EnvelopeID, client.StepVoid)).EnvelopeID)
+		}
+		f.InjectFaults("hold bulk", "start b")
+		f.waitUntilArchived("b")
+		f.InjectFaults("wipe a", "heal")
+		require.Len(t, f.declareDestroyed(), 4)
+		f.InjectFaults("start a")
+		f.WaitForRecovery()
+	}, withArchiveAfter(0), withOneShard)
+}
+
+func TestDamagedBundleIsRepairedFromTheArchiveOfAWipedPeer(t *testing.T) {
+	runArchiverTest(t, func(t *testing.T, f *archiverFixture) {
+		f.evictEnvelopes()
+		f.InjectFaults("wipe a")
+		store := f.Virtual.GetArchiveStore("b")
+		f.writeObject(store, f.listBundles(store)[0], []byte("damaged"))
+		f.CreateEnvelope("b")
+		require.EqualValues(t, 1, f.auditArchive("b", false).DamagedCount)
+		require.Empty(t, f.declareDestroyed())
+		f.InjectFaults("start a")
+		f.waitUntilArchived("a", "b")
+		f.requireAllFilesAtEachSiteAlone()
+	}, withArchiveAfter(0))
+}

@@ -68,38 +68,42 @@ func (s *session) selectLostFiles(ctx context.Context, batch shard.OwedBatch, ab
 	if err != nil {
 		return nil, err
 	}
-	// A record needs a file hot unless its envelope's bundle contains it. The files of an envelope that was ever archived are kept.
-	isNeededHot, isKept := map[ids.FileKey]bool{}, map[ids.FileKey]bool{}
+	// A record needs a file hot unless the intact bundle of its envelope contains it.
+	isNeededHot, wasArchived := map[ids.FileKey]bool{}, map[ids.FileKey]bool{}
 	for _, record := range batch.Records {
 		if len(record.EnvelopeKey) == 0 {
 			continue
 		}
 		source := results[ids.EnvelopeKey(record.EnvelopeKey)].source
-		wasArchived, err := s.wasArchived(ctx, source)
-		if err != nil {
-			return nil, err
-		}
 		table := parseFileTable(source.Locator)
 		for _, file := range record.Files {
 			key := ids.FileKey(file.Key)
-			isNeededHot[key] = isNeededHot[key] || !containsFile(table, key) || !s.isIntact(source.Locator)
-			isKept[key] = isKept[key] || wasArchived
+			if containsFile(table, key) && s.isIntact(source.Locator) || wasArchived[key] || !slices.Contains(absent, ids.FileInfo{Key: key, Size: file.Size}) {
+				continue
+			}
+			isNeededHot[key] = true
+			if wasArchived[key], err = s.mayHaveArchived(ctx, source, key); err != nil {
+				return nil, err
+			}
 		}
 	}
 	absent = slices.DeleteFunc(slices.Clone(absent), func(file ids.FileInfo) bool { return !isNeededHot[file.Key] })
 	ctx, cancel := watchdog.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	return s.options.Files.Resolver.PromoteForDeclaration(ctx, absent, isKept)
+	return s.options.Files.Resolver.PromoteForDeclaration(ctx, absent, wasArchived)
 }
 
-func (s *session) wasArchived(ctx context.Context, source *shard.ArchiveEnvelope) (bool, error) {
-	if source.Locator != nil {
+// mayHaveArchived reports whether a bundle of the envelope, intact or not, contains file or has an unreadable manifest.
+func (s *session) mayHaveArchived(ctx context.Context, source *shard.ArchiveEnvelope, file ids.FileKey) (bool, error) {
+	if containsFile(parseFileTable(source.Locator), file) {
 		return true, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	bundles, err := s.archive.ListBundles(ctx, source.Key)
-	return len(bundles) > 0, err
+	var found []foundBundle
+	err := s.runInSlot(ctx, func(ctx context.Context) (err error) {
+		found, err = s.findBundles(ctx, source)
+		return cmp.Or(err, s.checkIdentity(ctx))
+	})
+	return err == nil && slices.ContainsFunc(found, func(each foundBundle) bool { return len(each.table) == 0 && !each.isIntact || containsFile(each.table, file) }), err
 }
 
 // adoptBundles fails unless the archive has answered for each of keys.
