@@ -31,6 +31,7 @@ type checkFlags struct {
 	nodesPerSite                                int
 	clusterPath, historyPath, evidenceDirectory string
 	enforcesTiming, printsJSON, sweepsStorage   bool
+	hasArchives                                 bool
 	seriesDuration                              time.Duration
 	parallelCount                               int
 }
@@ -66,6 +67,7 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 		"grace period of the temporary cluster; with --cluster, at most that cluster's")
 	set.IntVar(&flags.nodesPerSite, "nodes-per-site", 0, "initial nodes at each site of the temporary cluster (default 3 to 12, by the seed)")
 	set.BoolVar(&flags.sweepsStorage, "storage", false, "run one case of storage faults per seed instead of random faults")
+	set.BoolVar(&flags.hasArchives, "archive", false, "archive and evict each envelope at its end; without --storage, also hide and damage the archives")
 	set.BoolVar(&flags.trial.DegradesNodes, "degrade-nodes", true, "include random faults that cut single nodes from the other site or the witness")
 	set.BoolVar(&flags.trial.PartitionsSites, "partition-sites", true, "include random partitions inside a site")
 	set.BoolVar(&flags.trial.LosesPower, "power-loss", true, "include random power losses of a node, the witness, a site or the cluster")
@@ -95,7 +97,7 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 	for _, name := range []string{"degrade-nodes", "partition-sites", "power-loss", "destroy-sites", "reuse-bulk-keys"} {
 		command.MarkFlagsMutuallyExclusive(name, "storage", "cluster", "history")
 	}
-	for _, name := range []string{"storage", "server", "holds"} {
+	for _, name := range []string{"storage", "archive", "server", "holds"} {
 		command.MarkFlagsMutuallyExclusive(name, "cluster", "history")
 	}
 	return command
@@ -181,6 +183,9 @@ func recordHistory(ctx context.Context, directory string, flags checkFlags) (*hi
 	}
 	options := trial.NewClusterOptions()
 	options.Directory, options.Executable, options.FileGracePeriod = directory, flags.trial.Executable, flags.trial.FileGracePeriod
+	if flags.hasArchives {
+		options.ArchiveAfter, flags.trial.FailsArchives = new(time.Duration), !flags.sweepsStorage
+	}
 	options.WANBandwidthMbit = flags.trial.OverloadedLinkMbit
 	options.ProxiesInsideSites = flags.trial.PartitionsSites
 	runTrial, siteSizes := trial.RunLocal, randomSiteSizes

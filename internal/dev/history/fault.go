@@ -57,6 +57,8 @@ const (
 	Overload FaultKind = "overload"
 	// Flood is a time in which the tenant in Detail repeats feed reads, lists, downloads or uploads at one node. It has no Target.
 	Flood FaultKind = "flood"
+	// ArchiveFailure lasts while the archive of the site in Detail is unreachable or damaged. It has no Target.
+	ArchiveFailure FaultKind = "archive"
 	// HoldBulk stops the transfer of files between the sites.
 	HoldBulk FaultKind = "hold"
 	// Damage corrupts or removes files on the disk of a node or the witness.

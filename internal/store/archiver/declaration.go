@@ -103,7 +103,9 @@ func (s *session) mayHaveArchived(ctx context.Context, source *shard.ArchiveEnve
 		found, err = s.findBundles(ctx, source)
 		return cmp.Or(err, s.checkIdentity(ctx))
 	})
-	return err == nil && slices.ContainsFunc(found, func(each foundBundle) bool { return len(each.table) == 0 && !each.isIntact || containsFile(each.table, file) }), err
+	return err == nil && slices.ContainsFunc(found, func(each foundBundle) bool {
+		return len(each.table) == 0 && !each.isIntact || containsFile(each.table, file)
+	}), err
 }
 
 // adoptBundles fails unless the archive has answered for each of keys.

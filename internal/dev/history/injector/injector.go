@@ -30,6 +30,8 @@ type OptionalFaults struct {
 	SlowsNodes, FailsNodePairs bool
 	// FloodsNodes makes one tenant exceed its rates at a node.
 	FloodsNodes bool
+	// FailsArchives hides or damages the archive of a local cluster that has devcluster.Options.ArchiveAfter.
+	FailsArchives bool
 }
 
 // Injector is safe for concurrent use.

@@ -105,6 +105,9 @@ func (s *schedule) listTracks(meanGap time.Duration) []track {
 	if s.FloodsNodes {
 		tracks = append(tracks, track{s.floodRandomSite, meanGap})
 	}
+	if s.FailsArchives {
+		tracks = append(tracks, track{s.failArchive, meanGap})
+	}
 	return tracks
 }
 
