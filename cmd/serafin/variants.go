@@ -22,6 +22,12 @@ func applyVariants(nodeName string) {
 	index := (number-1)*2 + int(nodeName[0]-'a')
 	if os.Getenv("VARIANT_APPLIED") == "" {
 		runtime.LockOSThread()
+		if common, siteA, isPaired := strings.Cut(os.Getenv("VARIANT"), "/"); isPaired {
+			if nodeName[0] == 'a' {
+				common += "," + siteA
+			}
+			_ = os.Setenv("VARIANT", common)
+		}
 		for _, size := range []int{1, 2, 4, 8} {
 			if variant.IsSelected(fmt.Sprint("pin", size)) {
 				var set unix.CPUSet

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -79,7 +80,7 @@ type standbyState struct {
 	// timedIndex and timedRead are their values at the start of timer. hedgeTime is 0 unless timer runs.
 	timedIndex, timedRead uint64
 	hedgeTime             time.Duration
-	timer                 *time.Timer
+	timer                 *eventloop.Timer
 }
 
 func (g *Group) rankFollowers() {
@@ -211,7 +212,7 @@ func (g *Group) startHedgeTimer() {
 	}
 	state.timedIndex, state.timedRead, state.hedgeTime = state.deferredIndex, state.deferredRead, clock.ReadClock()+delay
 	if state.timer == nil {
-		state.timer = time.AfterFunc(delay, g.mailbox.job.Schedule)
+		state.timer = eventloop.AfterFunc(delay, g.mailbox.job.Schedule)
 	} else {
 		state.timer.Reset(delay)
 	}

@@ -3,6 +3,8 @@ package multiraft
 import (
 	"sync"
 	"time"
+
+	"serafin.example/store/internal/base/eventloop"
 )
 
 const (
@@ -33,7 +35,7 @@ func (t *ticker) setSubscribed(subscriber *mailbox, isSubscribed bool) {
 	t.subscribers[subscriber] = struct{}{}
 	if !t.isScheduled {
 		t.isScheduled = true
-		time.AfterFunc(tickInterval, t.postTicks)
+		eventloop.AfterFunc(tickInterval, t.postTicks)
 	}
 }
 
@@ -44,6 +46,6 @@ func (t *ticker) postTicks() {
 		subscriber.postSignal(signalTick)
 	}
 	if t.isScheduled = len(t.subscribers) > 0; t.isScheduled {
-		time.AfterFunc(tickInterval, t.postTicks)
+		eventloop.AfterFunc(tickInterval, t.postTicks)
 	}
 }

@@ -56,6 +56,15 @@ func (j *Job) Schedule() {
 	j.loop.replaceIfStalled()
 }
 
+// RunOrSchedule runs the job on the calling goroutine if Schedule would have to wake the loop for it.
+func (j *Job) RunOrSchedule() {
+	if j.loop.isIdle() && j.state.CompareAndSwap(0, stateOwned) {
+		j.runOnce(0)
+	} else {
+		j.Schedule()
+	}
+}
+
 // LeaveLoop lets the loop continue without the current run. The job calls it before it blocks or computes for long.
 func (j *Job) LeaveLoop() { j.loop.replaceLoop(j.inlineStartTime) }
 

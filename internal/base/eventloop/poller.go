@@ -4,17 +4,17 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
-	"syscall"
-	"unsafe"
+	"time"
 
 	"golang.org/x/sys/unix"
-
-	"serafin.example/store/internal/base/variant"
 )
 
-const maxEventCount = 128
+const (
+	maxEventCount = 128
+	// maxWaitDuration fits the 32 bits of a timeout in milliseconds.
+	maxWaitDuration = time.Hour
+)
 
 // poller is an edge-triggered epoll instance.
 type poller struct {
@@ -24,7 +24,6 @@ type poller struct {
 	mutex       sync.RWMutex
 	watches     map[int32]func(events uint32)
 	lastWatchID int32
-	raw         syscall.RawConn
 }
 
 // newPoller panics if the process has no two descriptors left, as the runtime's poller does.
@@ -36,12 +35,7 @@ func newPoller() *poller {
 	if err := errors.Join(epollErr, eventfdErr, watchErr); err != nil {
 		panic(fmt.Errorf("create the event loop's epoll instance: %w", err))
 	}
-	var raw syscall.RawConn
-	if variant.IsSelected("np") {
-		_ = unix.SetNonblock(epoll, true)
-		raw, _ = os.NewFile(uintptr(epoll), "epoll").SyscallConn()
-	}
-	return &poller{raw: raw, epoll: epoll, eventfd: eventfd, watches: map[int32]func(uint32){}}
+	return &poller{epoll: epoll, eventfd: eventfd, watches: map[int32]func(uint32){}}
 }
 
 // Watch calls notify on each edge of the selected epoll events of descriptor, until cancel is called.
@@ -67,26 +61,12 @@ func Watch(descriptor int, events uint32, notify func(events uint32)) (cancel fu
 var eventfdIncrement = binary.NativeEndian.AppendUint64(nil, 1)
 
 func (p *poller) interruptWait() {
-	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.eventfd), uintptr(unsafe.Pointer(&eventfdIncrement[0])), 8) // It fails only if the counter reaches 2^64.
+	_, _ = unix.Write(p.eventfd, eventfdIncrement) // It fails only if the counter reaches 2^64.
 }
 
 // waitForEvents calls onReturn, and then the notify function of each event.
-func (p *poller) waitForEvents(mayBlock bool, onReturn func()) {
-	timeout := 0
-	if mayBlock {
-		timeout = -1
-	}
-	var count int
-	var err error
-	if p.raw != nil {
-		err = p.raw.Read(func(descriptor uintptr) bool {
-			result, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
-			count = int(result)
-			return count != 0 || !mayBlock
-		})
-	} else {
-		count, err = unix.EpollWait(p.epoll, p.events[:], timeout)
-	}
+func (p *poller) waitForEvents(timeout time.Duration, onReturn func()) {
+	count, err := unix.EpollWait(p.epoll, p.events[:], int((min(timeout, maxWaitDuration) + time.Millisecond - 1).Milliseconds()))
 	if err != nil && !errors.Is(err, unix.EINTR) {
 		panic(fmt.Errorf("wait for events: %w", err))
 	}

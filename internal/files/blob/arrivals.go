@@ -20,7 +20,7 @@ type arrivalWaiter struct {
 	keys []ids.FileKey
 	// resume is called once, when all keys have arrived or the timer fires. It must not block.
 	resume func()
-	timer  *time.Timer
+	timer  *eventloop.Timer
 	// pendingCount is the number of entries of arrivalTable.waiters that point at this waiter.
 	pendingCount int
 }
@@ -35,7 +35,7 @@ func (t *arrivalTable) addWaiter(keys []ids.FileKey, timeout time.Duration, resu
 	for _, key := range keys {
 		t.waiters[key] = append(t.waiters[key], waiter)
 	}
-	waiter.timer = time.AfterFunc(timeout, func() { t.expireWaiter(waiter) })
+	waiter.timer = eventloop.AfterFunc(timeout, func() { t.expireWaiter(waiter) })
 }
 
 func (t *arrivalTable) expireWaiter(waiter *arrivalWaiter) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
@@ -23,7 +24,7 @@ type crossingWatcher struct {
 	lateLatency time.Duration
 
 	mutex                      sync.Mutex
-	timer                      *time.Timer
+	timer                      *eventloop.Timer
 	hasEnded, isLate, isHedged bool
 }
 
@@ -44,7 +45,7 @@ func (u *Upload) watchCrossing() (onEnd func(error)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if latency, isKnown := u.getHedgePolicy().getLateLatency(u.Size); isKnown {
-		w.lateLatency, w.timer = latency, time.AfterFunc(latency, w.checkCrossing)
+		w.lateLatency, w.timer = latency, eventloop.AfterFunc(latency, w.checkCrossing)
 	}
 	return w.endCrossing
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 	"serafin.example/store/internal/base/problem"
@@ -61,7 +62,7 @@ type siteWrite struct {
 	// holder is the last node that has stored the file.
 	holder                   ids.NodeID
 	isFinished, isRepetition bool
-	timer                    *time.Timer
+	timer                    *eventloop.Timer
 	// hedgeTime is when the write becomes late. It is zero if the write may not hedge, or has done so.
 	hedgeTime time.Time
 	// waiters are called when the write has stopped.
@@ -192,7 +193,7 @@ func (w *siteWrite) Commit(ctx context.Context, last iobuffer.Shared, done func(
 		if lateLatency, isKnown := w.quorum.copyHedges.getLateLatency(w.size); isKnown && w.isLive() {
 			delay, w.hedgeTime = min(delay, lateLatency), w.startTime.Add(lateLatency)
 		}
-		w.timer = time.AfterFunc(delay, w.replaceStalledNodes)
+		w.timer = eventloop.AfterFunc(delay, w.replaceStalledNodes)
 	}
 	w.mutex.Unlock()
 	for index, stream := range w.streams {

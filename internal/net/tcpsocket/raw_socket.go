@@ -139,6 +139,18 @@ func (c *connection) Write(buffer []byte) (total int, err error) {
 	return total, err
 }
 
+// NonBlockingWriter is implemented by the result of Wrap for a *net.TCPConn.
+type NonBlockingWriter interface {
+	// WritePrefix returns the number of bytes that the socket has accepted at once. It is 0 after an error, which
+	// the next Write reports. buffer must not be empty, and no Write may be running.
+	WritePrefix(buffer []byte) int
+}
+
+func (c *connection) WritePrefix(buffer []byte) (count int) {
+	_ = c.raw.Control(func(descriptor uintptr) { count, _ = Send(int(descriptor), buffer) })
+	return count
+}
+
 // CloseWrite lets net/http deliver an early answer before it closes a connection with unread input.
 func (c *connection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
 

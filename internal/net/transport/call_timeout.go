@@ -24,7 +24,7 @@ type connectionProgress struct {
 func (p *pendingCall) startTimer(timeout time.Duration) {
 	if p != nil && timeout != 0 {
 		p.startTime = clock.ReadClock()
-		p.timer.Store(time.AfterFunc(timeout, func() { p.checkTimeout(timeout) }))
+		p.timer.Store(p.channel.startTimer(timeout, func() { p.checkTimeout(timeout) }))
 	}
 }
 
@@ -40,9 +40,9 @@ func (p *pendingCall) checkTimeout(timeout time.Duration) {
 		p.finish(nil, ErrTimeout)
 	case time.Duration(progress.answeredStartTime.Load()) > p.startTime+maxReordering:
 		// Both requests may have left the queue just now.
-		p.timer.Store(time.AfterFunc(maxReordering, func() { p.finish(nil, ErrTimeout) }))
+		p.timer.Store(p.channel.startTimer(maxReordering, func() { p.finish(nil, ErrTimeout) }))
 	default:
-		p.timer.Store(time.AfterFunc(remaining, func() { p.checkTimeout(timeout) }))
+		p.timer.Store(p.channel.startTimer(remaining, func() { p.checkTimeout(timeout) }))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
 )
@@ -15,6 +16,8 @@ const (
 	maxQueuedBytes = 32 << 20
 	// Replies of up to maxSmallReplySize have another maxQueuedBytes once the queue is full.
 	maxSmallReplySize = 64 << 10
+	// maxDirectWriteSize is the length up to which a frame costs less to write than to pass to another thread.
+	maxDirectWriteSize = 12 << 10
 )
 
 var errQueueFull = fmt.Errorf("write queue exceeds %d bytes", maxQueuedBytes)
@@ -23,10 +26,11 @@ var errQueueFull = fmt.Errorf("write queue exceeds %d bytes", maxQueuedBytes)
 type pendingCall struct {
 	done       func([]byte, error)
 	isFinished atomic.Bool
-	timer      atomic.Pointer[time.Timer]
+	timer      atomic.Pointer[eventloop.Timer]
 	connection *connection
 	id         uint32
 	method     Method
+	channel    Channel
 	// isLarge is true if the request has at least LargePayloadSize bytes.
 	isLarge bool
 	// startTime is a reading of monotime, or 0 for a call without a timeout.
@@ -46,6 +50,13 @@ func (p *pendingCall) finish(payload []byte, err error) {
 	p.done(payload, err)
 }
 
+// frameWriter writes the queued frames of a connection. Its methods neither block nor run the callback of a call.
+type frameWriter interface {
+	scheduleWrite()
+	// writeDirectly writes on the calling goroutine if that saves a thread wakeup, and otherwise calls scheduleWrite.
+	writeDirectly()
+}
+
 // connection is the write queue and the table of pending calls of one TLS connection.
 type connection struct {
 	peer ids.NodeID
@@ -56,8 +67,8 @@ type connection struct {
 	hasDroppedCall atomic.Bool
 
 	mutex sync.Mutex
-	// wakeWriter is nil until the handshake has completed. It must not block.
-	wakeWriter func()
+	// writer is nil until the handshake has completed.
+	writer     frameWriter
 	queue      byteQueue
 	calls      map[uint32]*pendingCall
 	lastCallID uint32
@@ -73,7 +84,7 @@ func newConnection(peer ids.NodeID) *connection {
 
 func (c *connection) enqueueRequest(method Method, call *pendingCall, timeout time.Duration, parts [][]byte, body Body) error {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlockAndWrite(c.queue.length)
 	var callID uint32
 	if call != nil {
 		c.lastCallID = max(c.lastCallID+1, 1)
@@ -85,7 +96,7 @@ func (c *connection) enqueueRequest(method Method, call *pendingCall, timeout ti
 	case c.queue.length > maxQueuedBytes:
 		return errQueueFull
 	}
-	c.enqueueLocked(frameRequest, method, callID, parts, body)
+	c.queue.addFrame(frameRequest, method, callID, parts, body)
 	if call != nil {
 		call.connection, call.id, c.calls[callID] = c, callID, call
 		call.startTimer(timeout)
@@ -101,7 +112,8 @@ func (c *connection) enqueueReply(kind frameKind, callID uint32, parts [][]byte)
 
 func (c *connection) enqueueBodyReply(kind frameKind, callID uint32, parts [][]byte, body iobuffer.Shared) {
 	c.mutex.Lock()
-	isFull := c.queue.length > maxQueuedBytes
+	previousLength := c.queue.length
+	isFull := previousLength > maxQueuedBytes
 	if length := getTotalLength(parts) + len(body.Data); length > MaxPayloadSize || isFull && length > maxSmallReplySize {
 		kind, parts, body = frameFailure, [][]byte{fmt.Appendf(nil, "a reply of %d bytes does not fit in the write queue", length)}, iobuffer.Shared{}
 	}
@@ -110,19 +122,25 @@ func (c *connection) enqueueBodyReply(kind frameKind, callID uint32, parts [][]b
 	}
 	hasOverflowed := c.excessBytes > maxQueuedBytes
 	if c.failure == nil {
-		c.enqueueLocked(kind, 0, callID, parts, Body{Shared: body})
+		c.queue.addFrame(kind, 0, callID, parts, Body{Shared: body})
 	}
-	c.mutex.Unlock()
+	c.unlockAndWrite(previousLength)
 	if hasOverflowed {
 		c.fail(errQueueFull)
 	}
 }
 
-func (c *connection) enqueueLocked(kind frameKind, method Method, callID uint32, parts [][]byte, body Body) {
-	if c.queue.length == 0 && c.wakeWriter != nil {
-		c.wakeWriter()
+// unlockAndWrite starts a write if the queue has stopped being empty since it had previousLength.
+func (c *connection) unlockAndWrite(previousLength int) {
+	writer, length := c.writer, c.queue.length
+	c.mutex.Unlock()
+	switch {
+	case writer == nil || previousLength > 0 || length == 0:
+	case length <= maxDirectWriteSize:
+		writer.writeDirectly()
+	default:
+		writer.scheduleWrite()
 	}
-	c.queue.addFrame(kind, method, callID, parts, body)
 }
 
 func (c *connection) takeCall(id uint32) *pendingCall {
@@ -133,13 +151,13 @@ func (c *connection) takeCall(id uint32) *pendingCall {
 	return call
 }
 
-// attachWriter marks the connection as established. wake is called whenever the queue stops being empty.
-func (c *connection) attachWriter(wake func()) {
+// attachWriter marks the connection as established.
+func (c *connection) attachWriter(writer frameWriter) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.failure == nil {
-		c.wakeWriter, c.establishmentTime = wake, time.Now()
-		wake()
+		c.writer, c.establishmentTime = writer, time.Now()
+		writer.scheduleWrite()
 	}
 }
 
@@ -148,7 +166,7 @@ func (c *connection) takeQueue(batch *byteQueue) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// Before attachWriter, a failure of the connection reports the frames as not sent.
-	if c.wakeWriter != nil {
+	if c.writer != nil {
 		*batch, c.queue, c.excessBytes = c.queue, *batch, 0
 	}
 }
@@ -183,7 +201,7 @@ func (c *connection) fail(cause error) {
 	calls, class := c.calls, ErrNotSent
 	c.failure, c.calls, c.queue = cause, nil, byteQueue{}
 	close(c.failed)
-	if c.wakeWriter != nil {
+	if c.writer != nil {
 		class = ErrConnectionLost
 	}
 	c.mutex.Unlock()

@@ -54,9 +54,13 @@ func runPolled(s *session) error {
 		return err
 	}
 	d.readJob.Schedule() // The handshake may have read the first frames already.
-	s.connection.attachWriter(d.writeJob.Schedule)
+	s.connection.attachWriter(d)
 	return s.connection.waitForFailure()
 }
+
+func (d *polledDriver) scheduleWrite() { d.writeJob.Schedule() }
+
+func (d *polledDriver) writeDirectly() { d.writeJob.RunOrSchedule() }
 
 func (d *polledDriver) closeDescriptor() {
 	if d.cancelWatch != nil {
@@ -143,6 +147,6 @@ func (d *polledDriver) writeFrames() {
 		}
 	}
 	if err != nil {
-		d.session.connection.fail(err)
+		go d.session.connection.fail(err) // The caller of writeDirectly may hold a lock that a callback needs.
 	}
 }

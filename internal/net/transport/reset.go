@@ -54,5 +54,5 @@ func (t *Transport) WatchConnection(node ids.NodeID, channel Channel) (isOpen fu
 func (c *connection) isEstablishedFor(minAge time.Duration) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.wakeWriter != nil && time.Since(c.establishmentTime) >= minAge
+	return c.writer != nil && time.Since(c.establishmentTime) >= minAge
 }

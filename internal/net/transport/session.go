@@ -79,7 +79,7 @@ func (t *Transport) serveOutbound(key route, outbound *connection) error {
 	if err != nil {
 		return err
 	}
-	monitor := &responseMonitor{maxChecks: maxSilentChecks, onOverdue: func() { outbound.fail(errSilent) }}
+	monitor := &responseMonitor{channel: key.channel, maxChecks: maxSilentChecks, onOverdue: func() { outbound.fail(errSilent) }}
 	s.socket.onRead = t.trackReadTime(key, outbound, monitor.recordResponse)
 	s.connection, s.onWrite = outbound, monitor.expectResponse
 	s.handleFrame = func(received frame) { t.deliverReply(outbound, received) }
@@ -152,8 +152,8 @@ func (t *Transport) serveInbound(tcp net.Conn, handshake *tcpsocket.TrackedConne
 		return net.ErrClosed
 	}
 	defer t.trackInbound(inbound, false)
-	monitor := &responseMonitor{maxChecks: 1, onOverdue: func() { inbound.enqueueReply(frameKeepAlive, 0, nil) }}
 	_, channel := parseProtocolName(secure.ConnectionState().NegotiatedProtocol)
+	monitor := &responseMonitor{channel: channel, maxChecks: 1, onOverdue: func() { inbound.enqueueReply(frameKeepAlive, 0, nil) }}
 	raw.onRead = t.trackReadTime(route{peer, channel}, inbound, monitor.expectResponse)
 	monitor.expectResponse() // The handshake may have read the first frames already.
 	return t.runVersionedSession(&session{

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/eventloop"
 )
 
 const (
@@ -97,9 +98,18 @@ func (s *socket) flushMerged(tcp net.Conn) {
 	}
 }
 
+// startTimer leaves the event loop out of the timeouts of a channel that it does not serve.
+func (c Channel) startTimer(delay time.Duration, callback func()) *eventloop.Timer {
+	if c.isPolled() {
+		return eventloop.AfterFunc(delay, callback)
+	}
+	return eventloop.NewRuntimeTimer(delay, callback)
+}
+
 // responseMonitor reports traffic in one direction that is not followed by traffic in the other. Its
 // timer runs only while a response is due, so an idle connection costs nothing.
 type responseMonitor struct {
+	channel   Channel
 	maxChecks int32
 	onOverdue func()
 	// checkCount is 0 if no response is due, else 1 plus the number of checks since it became due.
@@ -117,7 +127,7 @@ func (m *responseMonitor) recordResponse() { m.checkCount.Store(0) }
 
 func (m *responseMonitor) armTimer() {
 	if !m.isArmed.Swap(true) {
-		time.AfterFunc(clock.AlignDelay(keepAliveInterval, checkGranularity), m.checkResponse)
+		m.channel.startTimer(clock.AlignDelay(keepAliveInterval, checkGranularity), m.checkResponse)
 	}
 }
 

@@ -189,7 +189,7 @@ func (t *Transport) startRequest(to ids.NodeID, channel Channel, method Method, 
 	}
 	var call *pendingCall
 	if done != nil {
-		call = &pendingCall{done: done, method: method, isLarge: length >= LargePayloadSize}
+		call = &pendingCall{done: done, method: method, channel: channel, isLarge: length >= LargePayloadSize}
 	}
 	if to == t.options.Self {
 		handler, err := t.findHandler(to, method)

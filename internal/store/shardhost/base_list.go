@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/net/transport"
@@ -18,7 +19,7 @@ const methodListBases = transport.MethodShardListBases
 // site's leader. Any failure gives an empty list. Neither function may block.
 func (a *FileAnnouncer) ListBases(id ids.Shard, key ids.EnvelopeKey, done func([]ids.FileInfo)) {
 	var once sync.Once
-	timer := time.AfterFunc(blob.BaseListTimeout, func() { once.Do(func() { done(nil) }) })
+	timer := eventloop.AfterFunc(blob.BaseListTimeout, func() { once.Do(func() { done(nil) }) })
 	finish := func(files []ids.FileInfo) {
 		timer.Stop()
 		once.Do(func() { done(files) })

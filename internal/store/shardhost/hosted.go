@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/domain/failover"
@@ -29,7 +30,7 @@ type hostedReplica struct {
 	shard      ids.Shard
 	replica    *shard.Replica
 	batch      prefixedBatch
-	timer      *time.Timer
+	timer      *eventloop.Timer
 	references *referenceIndexState
 	// canServe is read by readiness checks on other goroutines.
 	canServe   atomic.Bool
@@ -132,7 +133,7 @@ func (r *hostedReplica) GetRandom() uint64 { return rand.Uint64() }
 
 func (r *hostedReplica) ScheduleFlush(delay time.Duration) {
 	if r.timer == nil {
-		r.timer = time.AfterFunc(delay, r.requestFlush)
+		r.timer = eventloop.AfterFunc(delay, r.requestFlush)
 	} else {
 		r.timer.Reset(delay)
 	}

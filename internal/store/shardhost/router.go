@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
@@ -236,7 +237,7 @@ func (r *router) startTimerLocked() {
 		return
 	}
 	r.isTimerRunning = true
-	time.AfterFunc(checkInterval, func() {
+	eventloop.AfterFunc(checkInterval, func() {
 		r.checkCalls()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()

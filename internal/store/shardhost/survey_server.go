@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/net/transport"
@@ -21,7 +22,7 @@ type nodeSurvey struct {
 	// request is nil once it is answered.
 	request      *transport.Request
 	reply        *SurveyMessage
-	timer        *time.Timer
+	timer        *eventloop.Timer
 	pendingCount int
 	payloadSize  int
 }
@@ -87,7 +88,7 @@ func (h *Host) handleNodeSurvey(request *transport.Request) {
 		return
 	}
 	survey := &nodeSurvey{request: request, reply: &SurveyMessage{Terms: h.ReportTerms()}, pendingCount: len(entries)}
-	survey.timer = time.AfterFunc(SurveyShardTimeout, survey.sendReply)
+	survey.timer = eventloop.AfterFunc(SurveyShardTimeout, survey.sendReply)
 	for _, entry := range entries {
 		hosted := h.findReplica(ids.Shard(entry.Shard))
 		if hosted == nil || hosted.group.GetLeader() != h.router.self || !hosted.group.Do(func() { hosted.serveSurveyEntry(entry, survey.finishShard) }) {
