@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
