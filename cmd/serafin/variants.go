@@ -5,14 +5,13 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strconv"
 	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/base/variant"
+	"serafin.example/store/internal/flow/admission"
 )
 
 var ballast []byte
@@ -50,11 +49,8 @@ func applyVariants(nodeName string) {
 		}
 		_ = unix.Exec("/proc/self/exe", os.Args, append(os.Environ(), "VARIANT_APPLIED=1"))
 	}
-	if variant.IsSelected("thp") {
-		region := make([]byte, 512<<20)
-		_ = unix.Madvise(region, unix.MADV_HUGEPAGE)
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, uintptr(unsafe.Pointer(&region[0]))-32<<20, 32<<20, unix.MADV_HUGEPAGE)
-		debug.FreeOSMemory()
+	if !variant.IsSelected("nothp") {
+		admission.RequestHugePages()
 	}
 	if variant.IsSelected("ballast") {
 		ballast = make([]byte, 64<<20)

@@ -6,19 +6,19 @@ import (
 	"fmt"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"serafin.example/store/internal/base/clock"
 )
 
-const (
-	maxEventCount = 128
-	// maxWaitDuration fits the 32 bits of a timeout in milliseconds.
-	maxWaitDuration = time.Hour
-)
+const maxEventCount = 128
 
 // poller is an edge-triggered epoll instance.
 type poller struct {
 	epoll, eventfd int
+	parked         *parkedWaiter
 	events         [maxEventCount]unix.EpollEvent
 	// watches maps an id, which unlike a descriptor is not reused, to its func(events uint32). The eventfd has id 0.
 	mutex       sync.RWMutex
@@ -26,16 +26,17 @@ type poller struct {
 	lastWatchID int32
 }
 
-// newPoller panics if the process has no two descriptors left, as the runtime's poller does.
+// newPoller panics if the process has no three descriptors left, as the runtime's poller does.
 func newPoller() *poller {
 	epoll, epollErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	eventfd, eventfdErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	// Each write to the eventfd is an edge, so its counter is never read.
 	watchErr := unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, eventfd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET})
-	if err := errors.Join(epollErr, eventfdErr, watchErr); err != nil {
+	parked, parkedErr := newParkedWaiter(epoll)
+	if err := errors.Join(epollErr, eventfdErr, watchErr, parkedErr); err != nil {
 		panic(fmt.Errorf("create the event loop's epoll instance: %w", err))
 	}
-	return &poller{epoll: epoll, eventfd: eventfd, watches: map[int32]func(uint32){}}
+	return &poller{epoll: epoll, eventfd: eventfd, parked: parked, watches: map[int32]func(uint32){}}
 }
 
 // Watch calls notify on each edge of the selected epoll events of descriptor, until cancel is called.
@@ -61,12 +62,21 @@ func Watch(descriptor int, events uint32, notify func(events uint32)) (cancel fu
 var eventfdIncrement = binary.NativeEndian.AppendUint64(nil, 1)
 
 func (p *poller) interruptWait() {
-	_, _ = unix.Write(p.eventfd, eventfdIncrement) // It fails only if the counter reaches 2^64.
+	// It fails only if the counter reaches 2^64.
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.eventfd), uintptr(unsafe.Pointer(&eventfdIncrement[0])), uintptr(len(eventfdIncrement)))
 }
 
 // waitForEvents calls onReturn, and then the notify function of each event.
-func (p *poller) waitForEvents(timeout time.Duration, onReturn func()) {
-	count, err := unix.EpollWait(p.epoll, p.events[:], int((min(timeout, maxWaitDuration) + time.Millisecond - 1).Milliseconds()))
+func (p *poller) waitForEvents(endTime time.Duration, shouldPark bool, onReturn func()) {
+	var count int
+	var err error
+	if timeout := endTime - clock.ReadClock(); timeout <= 0 {
+		count, err = pollEvents(p.epoll, p.events[:])
+	} else if shouldPark {
+		count, err = p.parked.waitForEvents(p.events[:], endTime)
+	} else {
+		count, err = unix.EpollWait(p.epoll, p.events[:], int((timeout + time.Millisecond - 1).Milliseconds()))
+	}
 	if err != nil && !errors.Is(err, unix.EINTR) {
 		panic(fmt.Errorf("wait for events: %w", err))
 	}
@@ -78,4 +88,13 @@ func (p *poller) waitForEvents(timeout time.Duration, onReturn func()) {
 			notify(p.events[index].Events)
 		}
 	}
+}
+
+// pollEvents does not block.
+func pollEvents(epoll int, events []unix.EpollEvent) (int, error) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
 }

@@ -57,6 +57,16 @@ func (t *stallTimer) postponeExpiry(now time.Duration) {
 
 func (t *stallTimer) restartTimer(now time.Duration) {
 	t.startTime.Store(int64(now))
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(stallCheckDelay))}
+	t.setDelay(stallCheckDelay)
+}
+
+// stopTimer saves the wakeup at the expiry. Only the owner of the loop may call it, between two passes.
+func (t *stallTimer) stopTimer() {
+	t.setDelay(0)
+	t.markExpired()
+}
+
+func (t *stallTimer) setDelay(delay time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(t.descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0) // The arguments are valid.
 }

@@ -8,7 +8,7 @@ import (
 	"serafin.example/store/internal/base/variant"
 )
 
-var hasNoTimers, hasNoYieldTimeout, hasNoDirectRuns = variant.IsSelected("notimer"), variant.IsSelected("noyield"), variant.IsSelected("nodirect")
+var hasNoTimers, hasNoParking, hasNoDirectRuns = variant.IsSelected("notimer"), variant.IsSelected("nopark"), variant.IsSelected("nodirect")
 
 // Timer is a time.Timer that the loop's own wait observes. A runtime timer wakes one thread when it becomes the
 // earliest, and others at its expiry time even if it was stopped. See journal/loop-timers.md.

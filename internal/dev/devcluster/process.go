@@ -29,6 +29,7 @@ const logTailSize = 4096
 type member struct {
 	config.Settings
 	configDirectory, dataDirectory, logPath string
+	nodesPerSite                            int
 	// process is nil while the member is down. Cluster.mutex guards it.
 	process *process
 	// slowdown is guarded by Cluster.mutex.
@@ -39,6 +40,7 @@ func newMember(options *Options, settings config.Settings) *member {
 	name := settings.Self.String()
 	return &member{
 		Settings:        settings,
+		nodesPerSite:    options.NodesPerSite,
 		slowdown:        noSlowdown,
 		configDirectory: options.getConfigDirectory(name),
 		dataDirectory:   filepath.Join(options.Directory, "data", name),
@@ -105,8 +107,8 @@ func (m *member) startProcess(executable string, environment []string, lock *os.
 		// The kernel sends Pdeathsig when the forking thread exits, so that thread must outlive the child.
 		// It is never unlocked, because no other goroutine may run at its priority.
 		runtime.LockOSThread()
-		if err := keepChildrenBelowProxy(); err != nil {
-			slog.Warn("cannot lower the priority of a process", "name", m.Self, "error", err)
+		if err := errors.Join(keepChildrenBelowProxy(), setChildScheduling(m.Self, m.nodesPerSite)); err != nil {
+			slog.Warn("cannot set the scheduling attributes of a process", "name", m.Self, "error", err)
 		}
 		defer close(child.exited)
 		err := command.Start()
