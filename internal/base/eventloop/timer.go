@@ -5,10 +5,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
-	"serafin.example/store/internal/base/variant"
 )
-
-var hasNoTimers, hasNoParking, hasNoDirectRuns = variant.IsSelected("notimer"), variant.IsSelected("nopark"), variant.IsSelected("nodirect")
 
 // Timer is a time.Timer that the loop's own wait observes. A runtime timer wakes one thread when it becomes the
 // earliest, and others at its expiry time even if it was stopped. See journal/loop-timers.md.
@@ -29,7 +26,7 @@ const notPending = -1
 // AfterFunc is time.AfterFunc, except that callback runs as a Job, and up to 1 ms late. It suits timers that
 // start while the loop is active, because waking an idle loop costs more than a runtime timer.
 func AfterFunc(delay time.Duration, callback func()) *Timer {
-	if !processLoop.isStarted.Load() || hasNoTimers {
+	if !processLoop.isStarted.Load() {
 		return NewRuntimeTimer(delay, callback)
 	}
 	timer := &Timer{job: Job{loop: &processLoop, priority: PriorityInput, run: callback}, heapIndex: notPending}

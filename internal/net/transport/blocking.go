@@ -4,11 +4,8 @@ import (
 	"sync"
 
 	"serafin.example/store/internal/base/syncutil"
-	"serafin.example/store/internal/base/variant"
 	"serafin.example/store/internal/net/tcpsocket"
 )
-
-var hasNoDirectWrites = variant.IsSelected("nodirect")
 
 // blockingDriver moves the bytes of a connection with a goroutine for each direction.
 type blockingDriver struct {
@@ -44,7 +41,7 @@ func (d *blockingDriver) scheduleWrite() { syncutil.Notify(d.notification) }
 
 func (d *blockingDriver) writeDirectly() {
 	tcp, isNonBlocking := d.session.socket.Conn.(tcpsocket.NonBlockingWriter)
-	if !isNonBlocking || hasNoDirectWrites || !d.mutex.TryLock() {
+	if !isNonBlocking || !d.mutex.TryLock() {
 		d.scheduleWrite()
 		return
 	}
