@@ -15,3 +15,8 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	}
 	return ctx.Err()
 }
+
+// SleepUntilTick is Sleep until the next multiple of interval on this process's clock, so that the polls of an idle process share thread wakeups.
+func SleepUntilTick(ctx context.Context, interval time.Duration) error {
+	return Sleep(ctx, AlignDelay(interval, interval))
+}
