@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/base/clock"
 )
 
 const (
@@ -46,13 +47,11 @@ func (d *Directory) ReportDamage(damage error) {
 }
 
 func (d *Directory) runMonitor() {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
 	for {
 		select {
 		case <-d.stopSignal:
 			return
-		case <-ticker.C:
+		case <-time.After(clock.AlignDelay(pollInterval, pollInterval)):
 		}
 		d.checkLocation()
 		d.watcher.PollFiles()
