@@ -31,11 +31,11 @@ func (f *fixture) waitForArchivedCount(site string, expected int) {
 }
 
 func TestArchiveInAVersionedS3Bucket(t *testing.T) {
-	f := startFixture(t, withShortGracePeriod)
+	f := startFixture(t, withFrequentCleanupRounds)
 	server := objectstoretest.StartS3(t)
 	require.NoError(t, server.Client.EnableVersioning(t.Context(), server.Bucket))
 	getAttachArguments := func(site, location, credentialsFile string) []string {
-		return []string{"archive", "attach", site, "--location", location, "--credentials-file", credentialsFile, "--archive-after", "0s"}
+		return []string{"archive", "attach", site, "--location", location, "--credentials-file", credentialsFile, "--evict", "--archive-after", "0s"}
 	}
 	attachArchive := func(site string) {
 		f.waitForCommand(getAttachArguments(site, server.Location+"/"+site, server.CredentialsFile)...)
@@ -71,7 +71,7 @@ func TestArchiveInAVersionedS3Bucket(t *testing.T) {
 		return nil
 	})
 
-	f.WaitForRecovery()
+	f.waitUntilEvicted()
 	f.InjectFaults("wipe b", "start b")
 	attachArchive("b")
 	f.waitForArchivedCount("b", 11)
@@ -92,7 +92,7 @@ func (f *fixture) waitForCommand(arguments ...string) (output string) {
 }
 
 func TestEnvelopesOfTheReleaseAreArchivedAfterARollingUpgrade(t *testing.T) {
-	f := startRelease(t, clusterversion.Minimum, withShortGracePeriod)
+	f := startRelease(t, clusterversion.Minimum, withFrequentCleanupRounds)
 	f.signEnvelopes("a", f.createEnvelopes("a", 12), signerIDs...)
 	for _, name := range []string{"a1", "a2", "a3", "b1", "b2", "b3", "witness"} {
 		if name == "witness" {
@@ -108,8 +108,9 @@ func TestEnvelopesOfTheReleaseAreArchivedAfterARollingUpgrade(t *testing.T) {
 	for _, site := range []string{"a", "b"} {
 		location := filepath.Join(f.Directory, "archive-"+site)
 		require.NoError(t, os.Mkdir(location, 0o700))
-		f.waitForCommand("archive", "attach", site, "--location", location, "--archive-after", "1s")
+		f.waitForCommand("archive", "attach", site, "--location", location, "--evict", "--archive-after", "1s")
 		f.waitForArchivedCount(site, 12)
 	}
+	f.waitUntilEvicted()
 	f.requireRecovery()
 }
