@@ -27,6 +27,12 @@ workload `signed` (measured), and about 25 times for five. That is 115 to 500 TB
 | What does a declaration wait for? | All shards search the archive for their owed envelopes first | Each shard by itself: the document of an open envelope may be only in a bundle of another shard, which has no locator yet |
 | Is a read error damage? | In the scrub, if it repeats while `identity` can be read. The mark only causes a rewrite | "Only wrong bytes": one object that the store cannot reconstruct would stop the pass for good |
 
+## A mistake
+
+A declaration first kept every step of an envelope that had any bundle, which seemed the safe side. An independent check showed that a site in a catch-up archives
+an envelope without a shared document that it still owes. The declaration then reported no lost step, and the record answered 503 for good. A step is now kept only for a file that a bundle
+contains, or if a bundle's manifest is unreadable.
+
 ## Measurements
 
 `scripts/measure-archive`, 2,400 envelopes and 300 actions/s, on one 32-core machine, three alternating runs. The weight is that of the archiver in the background budget.

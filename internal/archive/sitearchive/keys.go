@@ -1,7 +1,6 @@
 package sitearchive
 
 import (
-	"context"
 	"encoding/hex"
 	"fmt"
 	"strings"
@@ -43,17 +42,4 @@ func (a *Archive) ParseObject(object objectstore.Object) (StoredBundle, bool) {
 		return StoredBundle{}, false
 	}
 	return StoredBundle{ids.EnvelopeKey(key), name, object.Size}, a.GetBundleKey(ids.EnvelopeKey(key), name.String()) == object.Key
-}
-
-// ListBundles returns all bundles of an envelope. Without an error, the archive certainly has no other.
-func (a *Archive) ListBundles(ctx context.Context, key ids.EnvelopeKey) (bundles []StoredBundle, err error) {
-	for object, err := range a.Store.List(ctx, a.GetEnvelopePrefix(key), "") {
-		if err != nil {
-			return nil, fmt.Errorf("list the bundles of envelope %s: %w", key.GetID(), err)
-		}
-		if stored, isBundle := a.ParseObject(object); isBundle {
-			bundles = append(bundles, stored)
-		}
-	}
-	return bundles, a.CheckIdentity(ctx)
 }

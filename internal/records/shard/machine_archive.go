@@ -113,7 +113,8 @@ func (m *machine) applyQueueChanges(change *ArchiveChange) {
 
 func (m *machine) applyLocatorChange(change *LocatorChange) {
 	key, state := ids.EnvelopeKey(change.EnvelopeKey), m.header.Archive
-	if _, isPurged := ReadExistence(m.storage, key); isPurged {
+	isKnown, isPurged := ReadExistence(m.storage, key)
+	if isPurged {
 		m.addErasureRow(key)
 		return
 	}
@@ -126,6 +127,11 @@ func (m *machine) applyLocatorChange(change *LocatorChange) {
 	}
 	if previous != nil {
 		state.countLocator(previous, -1)
+	}
+	if change.Next.IsDamaged && !isKnown && len(m.readBranchSteps(key)) == 0 {
+		// The envelope's steps were removed, so there is nothing to repair.
+		m.batch.Delete(makeLocatorKey(key))
+		return
 	}
 	state.countLocator(change.Next, 1)
 	m.batch.Set(makeLocatorKey(key), mustEncode(change.Next))

@@ -97,3 +97,14 @@ func TestTombstoneAndLateLocatorQueueErasures(t *testing.T) {
 	require.Nil(t, readAnyLocator(p, key))
 	require.Zero(t, ReadHeader(p).Archive.LocatorCount)
 }
+
+func TestMissingBundleOfARemovedEnvelopeIsNotRepaired(t *testing.T) {
+	p, key := newArchivingMachine(t)
+	key[0] ^= 1
+	locator := &Locator{ArchiveId: testArchiveID}
+	p.changeLocator(key, nil, locator)
+	p.changeLocator(key, locator, &Locator{ArchiveId: testArchiveID, IsDamaged: true})
+	require.Nil(t, readAnyLocator(p, key))
+	require.Zero(t, ReadHeader(p).Archive.LocatorCount)
+	require.False(t, p.machine.owesFiles())
+}
