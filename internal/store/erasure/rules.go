@@ -1,0 +1,109 @@
+// Package erasure removes the bytes of purged envelopes from a node's disk within a deadline, and tracks how far
+// that has come in the site. docs/erasure.md has the rules.
+package erasure
+
+import "time"
+
+const (
+	// passesPerDeadline leaves two thirds of the deadline for a slow or failed pass.
+	passesPerDeadline = 3
+	checksPerPeriod   = 8
+	minCheckInterval  = 100 * time.Millisecond
+	maxCheckInterval  = 10 * time.Minute
+	// maxCatchUpTime is how far a follower may lag without needing a snapshot after a pass.
+	maxCatchUpTime = 10 * time.Minute
+	// roundsPerWait includes the round that was running when a wait began.
+	roundsPerWait = 2
+)
+
+// Policy holds the settings of the cluster that determine the schedule.
+type Policy struct {
+	EraseWithin, GracePeriod, GCInterval time.Duration
+}
+
+// GetPeriod returns the time between the starts of two passes.
+func (p Policy) GetPeriod() time.Duration { return p.EraseWithin / passesPerDeadline }
+
+// GetCatchUpTime returns the parameter of multiraft.Host.TrimLogs.
+func (p Policy) GetCatchUpTime() time.Duration { return min(p.GetPeriod()/4, maxCatchUpTime) }
+
+func (p Policy) getCheckInterval() time.Duration {
+	return min(max(p.GetPeriod()/checksPerPeriod, minCheckInterval), maxCheckInterval)
+}
+
+// GetWarningAge returns the age from which a purge that is not erased needs an operator. That leaves a quarter
+// of the deadline, unless a healthy site needs about as long to confirm an erasure.
+func (p Policy) GetWarningAge() time.Duration {
+	cleanupTime := p.GracePeriod + 2*roundsPerWait*p.GCInterval + 3*p.getCheckInterval()
+	return max(p.GracePeriod+p.EraseWithin/4*3, 2*(p.GetPeriod()+2*cleanupTime), time.Minute)
+}
+
+// progress is what a node stores.
+type progress struct {
+	// ErasedBefore is the node's watermark: it has no byte of a purge that its site applied earlier. Zero means unknown.
+	ErasedBefore time.Time `json:"erased_before,omitzero"`
+	// PassTime is the start of the last successful pass, or of the node.
+	PassTime time.Time `json:"pass_time"`
+}
+
+// isPassDue takes cleanupTracker.cleanedBefore.
+func (p Policy) isPassDue(stored progress, cleanedBefore, now time.Time) bool {
+	// After an outage, the first pass precedes the catch-up and the cleanup, so it must not postpone the next.
+	wasPassEarly := !stored.ErasedBefore.IsZero() && stored.PassTime.Sub(stored.ErasedBefore) > p.GetPeriod()
+	return now.Sub(stored.PassTime).Abs() >= p.GetPeriod() || wasPassEarly && cleanedBefore.After(stored.ErasedBefore)
+}
+
+// cleanupTracker derives from the site's count of cleanup rounds the time before which the files of all purges are
+// deleted. One round examines a purge's files, and one that starts a grace period later deletes those that it has postponed.
+type cleanupTracker struct {
+	cleanedBefore time.Time
+
+	startTime time.Time
+	// graceEndTime is zero until the first round has ended.
+	graceEndTime time.Time
+	// awaitedRoundCount is 0 during the grace period.
+	awaitedRoundCount uint64
+}
+
+// observeRounds calls isSiteSettled only after the second round.
+func (t *cleanupTracker) observeRounds(now time.Time, roundCount uint64, gracePeriod time.Duration, isSiteSettled func() bool) {
+	switch {
+	case t.startTime.IsZero() || roundCount+roundsPerWait < t.awaitedRoundCount: // A recovered site map may count from an earlier value.
+		*t = cleanupTracker{cleanedBefore: t.cleanedBefore, startTime: now, awaitedRoundCount: roundCount + roundsPerWait}
+	case roundCount < t.awaitedRoundCount || now.Before(t.graceEndTime):
+	case t.graceEndTime.IsZero():
+		t.graceEndTime, t.awaitedRoundCount = now.Add(gracePeriod), 0
+	case t.awaitedRoundCount == 0:
+		t.awaitedRoundCount = roundCount + roundsPerWait
+	case isSiteSettled():
+		*t = cleanupTracker{cleanedBefore: t.startTime, startTime: now, awaitedRoundCount: roundCount + roundsPerWait}
+	}
+}
+
+// computeSiteWatermark takes a zero Status for each node that has not answered. It keeps current unless
+// the change affects a purge, so a site without purges commits nothing.
+func computeSiteWatermark(current time.Time, nodes []Status) time.Time {
+	var lowest, oldestPurge time.Time
+	for index, node := range nodes {
+		watermark := node.ErasedBefore
+		if watermark.IsZero() {
+			watermark = current
+		}
+		if index == 0 || watermark.Before(lowest) {
+			lowest = watermark
+		}
+		oldestPurge = SelectEarlier(oldestPurge, node.OldestPurgeTime)
+	}
+	if lowest.Before(current) || !oldestPurge.IsZero() && oldestPurge.Before(lowest) {
+		return lowest
+	}
+	return current
+}
+
+// SelectEarlier ignores a zero time.
+func SelectEarlier(first, second time.Time) time.Time {
+	if first.IsZero() || !second.IsZero() && second.Before(first) {
+		return second
+	}
+	return first
+}

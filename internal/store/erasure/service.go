@@ -1,0 +1,187 @@
+package erasure
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cluster/sitemap"
+	"serafin.example/store/internal/net/transport"
+	"serafin.example/store/internal/records/shard"
+	"serafin.example/store/internal/store/shardhost"
+)
+
+const callTimeout = 5 * time.Second
+
+// Stage removes from one part of the data directory all bytes that were deleted before its start.
+type Stage struct {
+	Name string
+	Run  func(context.Context) error
+}
+
+// Options configures a Service.
+type Options struct {
+	Policy
+	FS           vfs.FS
+	ProgressPath string
+	Transport    *transport.Transport
+	SiteMap      *sitemap.Manager
+	Shards       *shardhost.Host
+	IsUp         func(ids.NodeID) bool
+	GetTime      func() time.Time
+	// IsSiteSettled reports whether the sites are in sync and every replica of this site is current.
+	IsSiteSettled func(context.Context) bool
+	// Stages make up a pass, in order.
+	Stages []Stage
+}
+
+// Status is one node's share of its site's erasure.
+type Status struct {
+	// ErasedBefore is the node's watermark, or zero if it has none yet.
+	ErasedBefore time.Time `json:"erased_before,omitzero"`
+	// OldestPurgeTime is that of the oldest purge that a node of the site may still hold, in the shards that this node leads.
+	OldestPurgeTime time.Time `json:"oldest_purge_at,omitzero"`
+	// Error is the cause for which the node's last pass has failed.
+	Error string `json:"error,omitempty"`
+	// WarningAgeSeconds is Policy.GetWarningAge.
+	WarningAgeSeconds float64 `json:"warning_age_seconds"`
+}
+
+// Service runs a node's passes, and updates the site's watermark while the node leads the site map.
+type Service struct {
+	options Options
+
+	mutex         sync.Mutex
+	progress      progress
+	cleanedBefore time.Time
+	passErr       error
+}
+
+// New registers the handler for the leader of the site map.
+func New(options Options) *Service {
+	s := &Service{options: options}
+	options.Transport.Handle(transport.MethodErasureGetStatus, transport.ScopeSite, func(request *transport.Request) {
+		go func() { request.Answer(json.Marshal(s.GetStatus())) }()
+	})
+	return s
+}
+
+// Run returns when ctx has ended.
+func (s *Service) Run(ctx context.Context) {
+	var passes sync.WaitGroup
+	defer passes.Wait()
+	passes.Go(func() { s.runPasses(ctx) })
+	var tracker cleanupTracker
+	for s.waitForCheck(ctx) {
+		tracker.observeRounds(s.options.GetTime(), s.options.SiteMap.GetMap().GetCleanupRoundCount(), s.options.GracePeriod, func() bool { return s.options.IsSiteSettled(ctx) })
+		s.mutex.Lock()
+		s.cleanedBefore = tracker.cleanedBefore
+		s.mutex.Unlock()
+		if s.options.SiteMap.IsLeader() {
+			s.updateSiteWatermark(ctx)
+		}
+	}
+}
+
+// waitForCheck returns false once ctx has ended. A rollback to the previous release stays possible, because nothing runs before cluster version 5.
+func (s *Service) waitForCheck(ctx context.Context) bool {
+	for clock.Sleep(ctx, s.options.getCheckInterval()) == nil {
+		if s.options.Transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Service) runPasses(ctx context.Context) {
+	var stored progress
+	if content, err := atomicfile.ReadFile(s.options.FS, s.options.ProgressPath); err != nil || json.Unmarshal(content, &stored) != nil {
+		stored = progress{} // The next pass replaces a missing or damaged file.
+	}
+	s.recordPass(stored, nil)
+	var retryTime time.Time
+	for s.waitForCheck(ctx) {
+		s.mutex.Lock()
+		cleanedBefore := s.cleanedBefore
+		s.mutex.Unlock()
+		now := s.options.GetTime()
+		if !s.options.isPassDue(stored, cleanedBefore, now) || time.Now().Before(retryTime) {
+			continue
+		}
+		next := progress{ErasedBefore: stored.ErasedBefore, PassTime: now}
+		if !cleanedBefore.IsZero() {
+			next.ErasedBefore = cleanedBefore
+		}
+		err := s.runPass(ctx, next)
+		if err == nil {
+			stored = next
+		} else if retryTime = time.Now().Add(s.options.GetPeriod() / checksPerPeriod); ctx.Err() == nil {
+			slog.Warn("erasure pass failed", "error", err)
+		}
+		s.recordPass(stored, err)
+	}
+}
+
+// runPass goes on after a failed stage, and stores next only if none has failed.
+func (s *Service) runPass(ctx context.Context, next progress) (err error) {
+	for _, stage := range s.options.Stages {
+		stageContext, cancel := context.WithTimeout(ctx, max(s.options.GetPeriod(), time.Hour))
+		if stageErr := stage.Run(stageContext); stageErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", stage.Name, stageErr))
+		}
+		cancel()
+	}
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteJSONTo(s.options.FS, s.options.ProgressPath, next, atomicfile.Sync)
+}
+
+func (s *Service) recordPass(stored progress, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.progress, s.passErr = stored, err
+}
+
+// GetStatus reads one row of each shard that this node leads.
+func (s *Service) GetStatus() Status {
+	s.mutex.Lock()
+	status := Status{ErasedBefore: s.progress.ErasedBefore, WarningAgeSeconds: s.options.GetWarningAge().Seconds()}
+	if s.passErr != nil {
+		status.Error = s.passErr.Error()
+	}
+	s.mutex.Unlock()
+	siteWatermark := s.options.SiteMap.GetMap().GetErasedBefore()
+	for _, id := range s.options.Shards.ListLedShards() {
+		_ = s.options.Shards.PeekShard(id, func(rows shard.Reader) { // It fails only if the shard has just got another leader.
+			status.OldestPurgeTime = SelectEarlier(status.OldestPurgeTime, shard.FindPurgeTime(rows, siteWatermark))
+		})
+	}
+	return status
+}
+
+func (s *Service) updateSiteWatermark(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	siteMap := s.options.SiteMap.GetMap()
+	replies := s.options.Transport.CallEach(ctx, siteMap.GetNodes(), s.options.IsUp, transport.MethodErasureGetStatus, nil)
+	statuses := make([]Status, len(siteMap.GetNodes()))
+	for index, node := range siteMap.GetNodes() {
+		_ = json.Unmarshal(replies[node], &statuses[index]) // A node without a reply has the zero Status.
+	}
+	if watermark := computeSiteWatermark(siteMap.GetErasedBefore(), statuses); !watermark.Equal(siteMap.GetErasedBefore()) {
+		if err := s.options.SiteMap.SetErasedBefore(ctx, watermark); err != nil {
+			slog.Debug("the erasure watermark was not committed", "error", err)
+		}
+	}
+}
