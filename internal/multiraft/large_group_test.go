@@ -35,9 +35,11 @@ func (c *cluster) requireRestartEpoch(isColdStart bool, nodes ...ids.NodeID) {
 func TestTwoOfFiveVotersRestartWithoutAColdStart(t *testing.T) {
 	c := newLargeCluster(t)
 	first, second := c.stopNode(node1), c.stopNode(node2)
+	c.setDown(node1, true) // Quiescent followers learn of the leader's failure only from liveness.
 	c.commitCommands(0, 3)
 	c.startNode(node1, first)
 	c.startNode(node2, second)
+	c.setDown(node1, false)
 	c.requireRestartEpoch(false, fiveNodes...)
 }
 
