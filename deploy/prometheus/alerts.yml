@@ -300,6 +300,13 @@ groups:
           summary: "{{ $labels.node }} has little space for an outage, during which nothing is evicted."
           runbook: runbook.md#archive
 
+      - alert: SerafinErasureLate
+        expr: max by (site) (serafin_oldest_unerased_purge_age_seconds - serafin_erasure_warning_age_seconds) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} may miss the erasure deadline of a purge."
+          runbook: runbook.md#late-erasure
+
       - alert: SerafinCleanupStalled
         expr: max by (site) (increase(serafin_gc_rounds_total[1d])) == 0
         for: 1d

@@ -59,6 +59,7 @@ func newDBOptions(fs vfs.FS, cacheBytes int64) *pebble.Options {
 	options := &pebble.Options{
 		FS:                 nonPreallocatingFS{fs},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
+		Cleaner:            deletingCleaner{pebble.DeleteCleaner{}, recyclingSwitch{}},
 		Logger:             pebbleLogger{},
 		CacheSize:          memTablesPerCache * memTableSize,
 		MemTableSize:       uint64(memTableSize),

@@ -8,27 +8,26 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"serafin.example/store/internal/base/clock"
 )
 
 const (
 	// erasureStepBytes of the lowest level are compacted at a time, which bounds the additional disk space.
-	erasureStepBytes = 256 << 20
+	erasureStepBytes = 64 << 20
 	// readerPollInterval is the pause between two checks for open snapshots or iterators.
 	readerPollInterval = 100 * time.Millisecond
 )
 
 // deletingCleaner deletes the logs of Pebble, which would otherwise keep up to seven for reuse, with their content.
 // Pebble's only switch for that is an unexported method of ArchiveCleaner.
-type deletingCleaner struct{ pebble.ArchiveCleaner }
-
-func (deletingCleaner) Clean(fileSystem vfs.FS, _ pebble.FileType, path string) error {
-	return fileSystem.Remove(path)
+type deletingCleaner struct {
+	pebble.DeleteCleaner
+	recyclingSwitch
 }
 
-func (deletingCleaner) String() string { return pebble.DeleteCleaner{}.String() }
+// recyclingSwitch embeds ArchiveCleaner one level deeper, so that DeleteCleaner provides all other methods.
+type recyclingSwitch struct{ pebble.ArchiveCleaner }
 
 // EraseDeletedRows returns once no file of db has a value that was deleted or replaced before the call. runStep paces the compactions.
 func EraseDeletedRows(ctx context.Context, db *pebble.DB, runStep func(step func() error) error) error {

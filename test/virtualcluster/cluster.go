@@ -64,7 +64,7 @@ func Start(t *testing.T, options devcluster.Options, hostCount int) *Cluster {
 	layout, err := provision.CreateCluster(configRoot, provision.Options{
 		Machines: listMachines(cmp.Or(options.NodesPerSite, config.MinNodesPerSite), hostCount), ShardCount: cmp.Or(options.ShardCount, defaultShardCount),
 		FileGracePeriod: cmp.Or(options.FileGracePeriod, config.DefaultFileGracePeriod), GCInterval: cmp.Or(options.GCInterval, config.DefaultGCInterval),
-		ReplaceAfter: options.ReplaceAfter, TrustsAnchorAfterReboot: options.TrustsAnchorAfterReboot,
+		EraseWithin: options.EraseWithin, ReplaceAfter: options.ReplaceAfter, TrustsAnchorAfterReboot: options.TrustsAnchorAfterReboot,
 		TenantNames: []string{"demo", "other"}, TokenScopes: auth.AllScopes, TokenLifetime: tokenLifetime,
 	})
 	require.NoError(t, err)

@@ -89,6 +89,8 @@ type MapRecord struct {
 	Files  *FilePlacement `protobuf:"bytes,7,opt,name=files,proto3" json:"files,omitempty"`
 	// The epoch of file cleanup, from 1.
 	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// See Map.GetErasedBefore.
+	ErasedBeforeUnixMicro int64 `protobuf:"varint,300,opt,name=erased_before_unix_micro,json=erasedBeforeUnixMicro,proto3" json:"erased_before_unix_micro,omitempty"`
 	// A service.SiteMode.
 	Mode              string `protobuf:"bytes,9,opt,name=mode,proto3" json:"mode,omitempty"`
 	CleanupRoundCount uint64 `protobuf:"varint,10,opt,name=cleanup_round_count,json=cleanupRoundCount,proto3" json:"cleanup_round_count,omitempty"`
@@ -197,6 +199,13 @@ func (x *MapRecord) GetFiles() *FilePlacement {
 func (x *MapRecord) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *MapRecord) GetErasedBeforeUnixMicro() int64 {
+	if x != nil {
+		return x.ErasedBeforeUnixMicro
 	}
 	return 0
 }
@@ -1691,7 +1700,7 @@ var File_internal_cluster_sitemap_sitemap_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\xb2\a\n" +
+	"&internal/cluster/sitemap/sitemap.proto\x12\x12serafin.sitemap.v1\"\xec\a\n" +
 	"\tMapRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbootstrap_id\x18\x02 \x01(\x06R\vbootstrapId\x12\x18\n" +
@@ -1700,7 +1709,8 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\tmap_group\x18\x05 \x01(\v2\x1f.serafin.sitemap.v1.GroupRecordR\bmapGroup\x127\n" +
 	"\x06shards\x18\x06 \x03(\v2\x1f.serafin.sitemap.v1.GroupRecordR\x06shards\x127\n" +
 	"\x05files\x18\a \x01(\v2!.serafin.sitemap.v1.FilePlacementR\x05files\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\x128\n" +
+	"\x18erased_before_unix_micro\x18\xac\x02 \x01(\x03R\x15erasedBeforeUnixMicro\x12\x12\n" +
 	"\x04mode\x18\t \x01(\tR\x04mode\x12.\n" +
 	"\x13cleanup_round_count\x18\n" +
 	" \x01(\x04R\x11cleanupRoundCount\x12%\n" +

@@ -68,6 +68,13 @@ func (m *MapRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ErasedBeforeUnixMicro != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedBeforeUnixMicro))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.IsFencedForQuorums {
 		i--
 		if m.IsFencedForQuorums {
@@ -1726,6 +1733,9 @@ func (m *MapRecord) SizeVT() (n int) {
 	if m.IsFencedForQuorums {
 		n += 3
 	}
+	if m.ErasedBeforeUnixMicro != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedBeforeUnixMicro))
+	}
 	if m.BackupTimeUnixMicro != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupTimeUnixMicro))
 	}
@@ -2779,6 +2789,25 @@ func (m *MapRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFencedForQuorums = bool(v != 0)
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedBeforeUnixMicro", wireType)
+			}
+			m.ErasedBeforeUnixMicro = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedBeforeUnixMicro |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackupTimeUnixMicro", wireType)

@@ -11,6 +11,8 @@ type segmentTable struct {
 	current, remainingLength int
 	// A full segment is closed, then covered by a running checkpoint, then free.
 	closed, covered, free []int
+	// staleSet has a bit for each segment that must be overwritten whole when it is next started.
+	staleSet uint64
 }
 
 // reserveSpace returns the offset for length bytes, and whether that starts a new segment at the end of
@@ -34,6 +36,26 @@ func (t *segmentTable) reserveSpace(length int) (offset int64, isExtension, hasS
 	offset = getSegmentOffset(t.current+1) - int64(t.remainingLength)
 	t.remainingLength -= length
 	return offset, isExtension, true
+}
+
+func (t *segmentTable) markStale() { t.staleSet = 1<<t.count - 1 }
+
+// takeStale reports whether the last reserveSpace, of length bytes, has started a stale segment. That then counts as overwritten.
+func (t *segmentTable) takeStale(length int) bool {
+	if t.remainingLength != segmentSize-length || t.staleSet&(1<<t.current) == 0 {
+		return false
+	}
+	t.staleSet &^= 1 << t.current
+	return true
+}
+
+// abandonCurrent reports whether it has given up the rest of the current segment. It extends only a file of one segment.
+func (t *segmentTable) abandonCurrent() bool {
+	if len(t.free) == 0 && t.count > 1 {
+		return false
+	}
+	t.remainingLength = 0
+	return true
 }
 
 func (t *segmentTable) beginCheckpoint() { t.covered, t.closed = t.closed, nil }

@@ -95,6 +95,9 @@ type Log struct {
 	isCheckpointing      bool
 	isCheckpointDue      bool
 	isCheckpointTimerSet bool
+	isOverwriteDue       bool
+	// overwriteSequence is that of the last record that has overwritten a stale segment.
+	overwriteSequence uint64
 	// failure fails all later appends: after a failed sync, a repeated one would prove nothing.
 	failure error
 
@@ -168,9 +171,7 @@ func (l *Log) Append(stream StreamID, payload []byte, done func(error)) {
 	l.mutex.Lock()
 	failure := l.failure
 	if failure == nil {
-		l.activity.Add(1)
-		l.lastSequence++
-		l.waiting = append(l.waiting, pendingRecord{record{l.lastSequence, stream, payload}, done})
+		l.queueRecord(stream, payload, done)
 	}
 	isWriting := l.isWriting
 	l.mutex.Unlock()
@@ -181,9 +182,17 @@ func (l *Log) Append(stream StreamID, payload []byte, done func(error)) {
 	}
 }
 
+// queueRecord requires the mutex.
+func (l *Log) queueRecord(stream StreamID, payload []byte, done func(error)) {
+	l.activity.Add(1)
+	l.lastSequence++
+	l.waiting = append(l.waiting, pendingRecord{record{l.lastSequence, stream, payload}, done})
+}
+
 // startWrite is the log's job. It writes all waiting records at once.
 func (l *Log) startWrite() {
 	l.mutex.Lock()
+	l.prepareOverwrite()
 	if l.isWriting || len(l.waiting) == 0 || l.device == nil && l.failure == nil {
 		l.mutex.Unlock()
 		return
@@ -198,6 +207,10 @@ func (l *Log) startWrite() {
 		l.mutex.Unlock()
 		return
 	}
+	isOverwrite := l.segments.takeStale(length)
+	if isOverwrite {
+		l.overwriteSequence = l.waiting[0].sequence
+	}
 	l.isWriting, l.writing, l.waiting = true, l.waiting[:count], append(l.writing[:0], l.waiting[count:]...)
 	l.mutex.Unlock()
 	if failure != nil {
@@ -208,7 +221,7 @@ func (l *Log) startWrite() {
 	for _, writing := range l.writing {
 		buffer = appendRecord(buffer, l.salt, writing.record)
 	}
-	if isExtension {
+	if isExtension || isOverwrite {
 		length = segmentSize
 	}
 	clear(buffer[len(buffer):length])

@@ -50,6 +50,8 @@ type packState struct {
 	// damagedCount is the number of index entries that refer to a damaged copy in this pack.
 	damagedCount int64
 	flags        packFlags
+	// isErasureRequested is not stored.
+	isErasureRequested bool
 }
 
 func (p *packState) isCompactionDue() bool {
@@ -59,7 +61,7 @@ func (p *packState) isCompactionDue() bool {
 	case p.damagedCount > 0, p.flags&flagHasUnreadRange != 0:
 		// The pack may hold the last copy of a file.
 		return false
-	case p.flags&flagHasUntrackedCopy != 0:
+	case p.flags&flagHasUntrackedCopy != 0, p.isErasureRequested:
 		return true
 	case p.flags&flagHasDeadFile != 0:
 		return copiedBytes <= maxCopiedPerFreed*deadBytes+copyAllowanceBytes

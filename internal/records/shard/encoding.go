@@ -72,6 +72,8 @@ const (
 	prefixExpress = 'x'
 	// prefixExpressEnvelope and an envelope key exist from its first express copy until the mirror passes one.
 	prefixExpressEnvelope = 'y'
+	// prefixPurgeTime and a Unix time in seconds exist if this site applied a purge in that second.
+	prefixPurgeTime = 'P'
 	// prefixLocator and an envelope key map to a Locator.
 	prefixLocator = 'A'
 	// prefixDue, the time of its last step and an envelope key exist while a terminal envelope may need a bundle.

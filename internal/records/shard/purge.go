@@ -81,6 +81,7 @@ func (m *machine) completePurge(target *history) {
 	}
 	create := target.steps[0]
 	tombstone := newTombstone(create.fingerprint[:], create.location.Site, target.birthPosition)
+	m.recordPurgeTime(target)
 	m.deleteSteps(target, 0)
 	m.writeTombstone(target, tombstone)
 }

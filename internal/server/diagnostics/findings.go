@@ -57,6 +57,7 @@ func listClusterFindings(report *Report) []Finding {
 		peer := &report.Sites[ids.Site(index).GetPeer()]
 		findings.addAdmissionFindings(site, report.ShardCount)
 		findings.addArchiveFindings(site)
+		findings.addErasureFinding(site)
 		if site.Shards.AwaitingTakeover > 0 && site.Mode != storeapi.ModeFenced && (peer.Shards.Led == 0 || peer.Mode == storeapi.ModeFenced) {
 			findings.addFinding(SeverityCritical, "no_takeover", describeSiteRecovery(peer, site),
 				"Site %s has not taken over %d of %d shards. There, open envelopes whose home is site %s answer 503.", site.Site, site.Shards.AwaitingTakeover, report.ShardCount, peer.Site)

@@ -65,6 +65,8 @@ type SiteReport struct {
 	SingleRackGroups int `json:"single_rack_groups"`
 	// Audit is nil while the site map has no leader.
 	Audit *audit.Status `json:"audit,omitempty"`
+	// Erasure is nil if all purges are erased.
+	Erasure *ErasureReport `json:"erasure,omitempty"`
 	// Archive is nil if the site has none.
 	Archive *archiveapi.Status `json:"archive,omitempty"`
 	// UnderReplicated counts shards and file groups with fewer than three current copies.

@@ -18,6 +18,7 @@ import (
 	"serafin.example/store/internal/recovery/merge"
 	"serafin.example/store/internal/store/audit"
 	"serafin.example/store/internal/store/coordinator"
+	"serafin.example/store/internal/store/erasure"
 )
 
 // NodeSample is what one node knows about itself and its share of the site. The shares of all live
@@ -33,8 +34,10 @@ type NodeSample struct {
 	IsLostFileReferenced bool
 	KeyChangeDigest      uint64
 	// Audit is nil unless the node leads the site map.
-	Audit  *audit.Status
-	Backup BackupReport
+	Audit   *audit.Status
+	Backup  BackupReport
+	Audit   *audit.Status
+	Erasure erasure.Status
 	// Archive is nil if the site has none.
 	Archive *archiveapi.Status
 	// WitnessCertificates is nil unless the witness has answered.
@@ -103,6 +106,7 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 	s.sampleHealth(sample)
 	sample.Audit = options.GetAuditStatus()
 	sample.Backup = s.sampleBackup()
+	sample.Erasure = options.GetErasureStatus()
 	sample.Archive = options.GetArchiveStatus()
 	sample.LostFiles, sample.IsLostFileReferenced = options.Files.Losses.ListLostFiles()
 	for _, node := range siteMap.GetNodes() {

@@ -31,6 +31,7 @@ import (
 	"serafin.example/store/internal/recovery/merge"
 	"serafin.example/store/internal/server/api"
 	"serafin.example/store/internal/store/audit"
+	"serafin.example/store/internal/store/erasure"
 	"serafin.example/store/internal/store/shardhost"
 )
 
@@ -78,6 +79,7 @@ type Options struct {
 	GetKeyChangeDigest    func() uint64
 	CountDivergedReplicas func() int64
 	GetAuditStatus        func() *audit.Status
+	GetErasureStatus      func() erasure.Status
 	GetArchiveStatus      func() *archiveapi.Status
 
 	GetRestoringRepositoryID func() string

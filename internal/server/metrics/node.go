@@ -3,6 +3,7 @@ package metrics
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -83,6 +84,9 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("audit_end_timestamp_seconds", "End of the last audit of references. 0 unless this node leads the site map.", float64(max(audited.EndTime.Unix(), 0)))
 	emitBackupGauges(sample.Backup, emitGauge)
 	emitArchiveGauges(sample.Archive, emitGauge)
+	now := time.Now()
+	emitGauge("oldest_unerased_purge_age_seconds", "Age of the oldest purge of led shards whose bytes the site may still hold, or 0.", max(now.Sub(cmp.Or(sample.GetOldestPurgeTime(), now)), 0).Seconds())
+	emitGauge("erasure_warning_age_seconds", "The age from which that purge needs an operator.", sample.Erasure.WarningAgeSeconds)
 	merges := diagnostics.SumMergeReports(sample)
 	emitGauge("quarantined_replicas", "Unmerged or damaged replicas in this node's quarantine.", float64(merges.Quarantine.UnmergedCount+merges.Quarantine.DamagedCount))
 	emitGauge("forked_envelopes", "Envelopes of led shards that await the operator's choice of a branch.", float64(merges.ForkedEnvelopes))

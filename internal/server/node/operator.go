@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/cluster/config"
@@ -41,17 +42,21 @@ func (n *node) openKeys(stopping <-chan struct{}) error {
 
 // addOperatorFeatures completes options with the keys, the diagnostics, the status page and the metrics.
 func (n *node) addOperatorFeatures(options api.Options) api.Options {
-	diagnosis := diagnostics.New(diagnostics.Options{
+	var diagnosis *diagnostics.Service
+	eraser := n.newEraser(options.Store, func(since time.Time) error { return diagnosis.CheckAuditSince(since) })
+	diagnosis = diagnostics.New(diagnostics.Options{
 		ShardCount: n.process.ShardCount, FS: n.environment.FS, DataDirectory: n.dataDirectory, Transport: n.transport, Liveness: n.liveness, Health: n.health, Members: n.members,
 		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Merge: n.merge, Store: options.Store,
 		GetKeyChangeCount: n.keys.GetChangeCount, GetKeyChangeDigest: n.keys.GetChangeDigest, GetRestoringRepositoryID: n.keys.GetRestoringRepositoryID,
 		CountDivergedReplicas: n.raft.CountDivergedReplicas,
+		GetErasureStatus:      eraser.GetStatus,
 		GetArchiveStatus:      n.archiver.GetStatus,
 		GetAuditStatus:        n.auditor.Load().GetStatus,
 		GetAgreedTime:         n.clock.GuessTime,
 		GetCertificates:       n.process.GetCertificates,
 		ListExpiringTokens:    n.keys.GetVerifier().ListExpiringTokens,
 	})
+	n.startErasure(eraser)
 	registry := metrics.New(metrics.Options{
 		Node: n.process.Self, ShardCount: n.process.ShardCount, Admission: n.admission, SampleNode: diagnosis.SampleNode,
 		CountUncoveredFileGroups: n.files.Coverage.CountUncovered, GetTraffic: n.transport.GetTraffic,

@@ -35,7 +35,7 @@ func (p Policy) getCheckInterval() time.Duration {
 // of the deadline, unless a healthy site needs about as long to confirm an erasure.
 func (p Policy) GetWarningAge() time.Duration {
 	cleanupTime := p.GracePeriod + 2*roundsPerWait*p.GCInterval + 3*p.getCheckInterval()
-	return max(p.GracePeriod+p.EraseWithin/4*3, 2*(p.GetPeriod()+2*cleanupTime), time.Minute)
+	return max(p.GracePeriod+p.EraseWithin/4*3, (p.GetPeriod()+2*cleanupTime)/2*3, time.Minute)
 }
 
 // progress is what a node stores.

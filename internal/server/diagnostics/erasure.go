@@ -1,0 +1,82 @@
+package diagnostics
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"serafin.example/store/internal/domain/storeapi"
+	"serafin.example/store/internal/store/erasure"
+)
+
+// ErasureReport describes the oldest purge whose bytes a node or the archive of a site may still hold.
+type ErasureReport struct {
+	OldestPurgeTime time.Time `json:"oldest_purge_at"`
+	// IsLate means that the erasure may miss its deadline.
+	IsLate bool `json:"late"`
+	// Obstacle is the first known cause of a delay.
+	Obstacle string `json:"obstacle,omitempty"`
+}
+
+// GetOldestPurgeTime covers the disks and the archive, for the shards that the node leads. It is zero if all their purges are erased.
+func (s *NodeSample) GetOldestPurgeTime() time.Time {
+	if s.Archive == nil {
+		return s.Erasure.OldestPurgeTime
+	}
+	return erasure.SelectEarlier(s.Erasure.OldestPurgeTime, s.Archive.OldestErasureTime)
+}
+
+// buildErasureReport returns nil if all purges are erased.
+func buildErasureReport(site *SiteReport, samples []*NodeSample, now time.Time) *ErasureReport {
+	report := &ErasureReport{Obstacle: findErasureObstacle(site, samples)}
+	for _, sample := range samples {
+		if purgeTime := sample.GetOldestPurgeTime(); !purgeTime.IsZero() {
+			report.OldestPurgeTime = erasure.SelectEarlier(report.OldestPurgeTime, purgeTime)
+			report.IsLate = report.IsLate || now.Sub(purgeTime).Seconds() > sample.Erasure.WarningAgeSeconds
+		}
+	}
+	if report.OldestPurgeTime.IsZero() {
+		return nil
+	}
+	return report
+}
+
+func findErasureObstacle(site *SiteReport, samples []*NodeSample) string {
+	for _, node := range site.Nodes {
+		if node.State == NodeDown {
+			return fmt.Sprintf("node %s is down", node.Name)
+		}
+	}
+	for _, sample := range samples {
+		if sample.Erasure.Error != "" {
+			return fmt.Sprintf("node %s: %s", sample.Name, sample.Erasure.Error)
+		}
+	}
+	switch {
+	case site.Archive != nil && site.Archive.Error != "":
+		return "the archive fails"
+	case site.State != storeapi.InSync || site.UnderReplicated > 0:
+		return "cleanup waits for a catch-up or a repair"
+	}
+	return ""
+}
+
+func (l *findingList) addErasureFinding(site *SiteReport) {
+	if report := site.Erasure; report != nil && report.IsLate {
+		l.addFinding(SeverityWarning, "erasure_late", "Remove the cause. Start a node that is down, or decommission it and destroy its disk.",
+			"Site %s has not erased a purge of %s: %s.", site.Site, report.OldestPurgeTime.Format(time.RFC3339), cmp.Or(report.Obstacle, "a pass or the cleanup is slow"))
+	}
+}
+
+// CheckAuditSince fails unless an audit of references has started after since, and this site lacks no file.
+func (s *Service) CheckAuditSince(since time.Time) error {
+	site := &s.getReport().Sites[s.self.GetSite()]
+	switch audited := site.Audit; {
+	case audited == nil || audited.EndTime.Sub(since).Seconds() <= audited.DurationSeconds:
+		return errors.New("it awaits an audit of references")
+	case audited.MissingFileCount > 0 || site.FilesLost > 0 || site.State != storeapi.InSync:
+		return errors.New("it may hold a file that the site lacks")
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"serafin.example/store/internal/domain/storeapi"
+	"serafin.example/store/internal/flow/pacing"
+	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/store/erasure"
+)
+
+// newEraser passes checkAuditSince to pack.Store.RemoveDamagedRanges.
+func (n *node) newEraser(store storeapi.Store, checkAuditSince func(time.Time) error) *erasure.Service {
+	policy := erasure.Policy{EraseWithin: n.process.GetEraseWithin(), GracePeriod: n.process.FileGracePeriod, GCInterval: n.process.GCInterval}
+	return erasure.New(erasure.Options{
+		Policy: policy, FS: n.environment.FS, ProgressPath: filepath.Join(n.dataDirectory, "erasure"),
+		Transport: n.transport, SiteMap: n.siteMap, Shards: n.shards, IsUp: n.liveness.IsUp, GetTime: n.clock.GuessTime,
+		IsSiteSettled: func(ctx context.Context) bool {
+			status, err := store.GetStatus(ctx)
+			return err == nil && status.State == storeapi.InSync && status.UnderReplicated == 0
+		},
+		Stages: []erasure.Stage{
+			{Name: "quarantine", Run: n.checkQuarantineEmpty},
+			{Name: "Raft logs", Run: func(ctx context.Context) error { return n.raft.TrimLogs(ctx, policy.GetCatchUpTime()) }},
+			{Name: "commit.log", Run: n.log.OverwriteRecords},
+			{Name: "records", Run: func(ctx context.Context) error {
+				return multiraft.EraseDeletedRows(ctx, n.records, func(step func() error) error { return n.background.RunWork(ctx, pacing.WeightMaintenance, step) })
+			}},
+			{Name: "packs", Run: n.packs.EraseDeletedFiles},
+			{Name: "damaged ranges", Run: func(context.Context) error { return n.packs.RemoveDamagedRanges(checkAuditSince) }},
+		},
+	})
+}
+
+// checkQuarantineEmpty erases nothing, because only a merge can tell that a quarantined replica is no last copy. The merge then deletes it.
+func (n *node) checkQuarantineEmpty(context.Context) error {
+	if len(n.quarantine.ListReplicas()) > 0 || n.quarantine.HasUnreadableDisk() {
+		return errors.New("a replica awaits its merge, or 'serafin site acknowledge-loss'")
+	}
+	return nil
+}
+
+func (n *node) startErasure(eraser *erasure.Service) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var runner sync.WaitGroup
+	runner.Go(func() { eraser.Run(ctx) })
+	n.cleanups = append(n.cleanups, runner.Wait, cancel)
+}
