@@ -1,0 +1,27 @@
+package scenario
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"serafin.example/store/internal/base/atomicfile"
+)
+
+// FindMarkerFiles returns the files under path that contain any of markers. It skips files that are deleted meanwhile.
+// Markers must be random, so that the compression of tables leaves them as they are.
+func FindMarkerFiles(fileSystem vfs.FS, path string, markers ...[]byte) (paths []string) {
+	if info, err := fileSystem.Stat(path); err == nil && info.IsDir() {
+		names, _ := fileSystem.List(path)
+		for _, name := range names {
+			paths = append(paths, FindMarkerFiles(fileSystem, fileSystem.PathJoin(path, name), markers...)...)
+		}
+		return paths
+	}
+	content, _ := atomicfile.ReadFile(fileSystem, path)
+	if slices.ContainsFunc(markers, func(marker []byte) bool { return bytes.Contains(content, marker) }) {
+		return []string{path}
+	}
+	return nil
+}
