@@ -25,8 +25,9 @@ const (
 	// maxS3AttemptCount is low, because each caller has its own repeats or another source.
 	maxS3AttemptCount      = 3
 	maxIdleConnectionCount = 256
-	multipartPartSize      = 64 << 20
-	uploadListPageSize     = 1000
+	// maxSingleUploadSize is the limit of S3. Up to it, an interrupted write leaves no parts to erase.
+	maxSingleUploadSize = 5 << 30
+	uploadListPageSize  = 1000
 )
 
 type s3Store struct {
@@ -105,7 +106,7 @@ func (s *s3Store) Put(ctx context.Context, key string, size int64, body io.Reade
 	if err := validateKey(key); err != nil {
 		return err
 	}
-	_, err := s.client.Client.PutObject(ctx, s.bucket, s.keyPrefix+key, body, size, minio.PutObjectOptions{PartSize: multipartPartSize})
+	_, err := s.client.Client.PutObject(ctx, s.bucket, s.keyPrefix+key, body, size, minio.PutObjectOptions{DisableMultipart: size <= maxSingleUploadSize})
 	return s.wrapError("write", key, err)
 }
 
