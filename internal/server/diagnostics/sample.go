@@ -36,7 +36,6 @@ type NodeSample struct {
 	// Audit is nil unless the node leads the site map.
 	Audit   *audit.Status
 	Backup  BackupReport
-	Audit   *audit.Status
 	Erasure erasure.Status
 	// Archive is nil if the site has none.
 	Archive *archiveapi.Status
