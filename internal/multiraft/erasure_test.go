@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,7 +96,7 @@ func TestGroupWorksAfterItsLogsAreTrimmed(t *testing.T) {
 	stopped := c.stopNode(node2)
 	c.setDown(node2, true)
 	c.commitCommands(0, 5)
-	running := append(fiveNodes[2:5:5], node1)
+	running := slices.Concat(fiveNodes[2:], fiveNodes[:1])
 	c.waitForReplicas(0, running...)
 	for _, node := range running {
 		group := c.getGroup(node, 0)

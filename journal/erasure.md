@@ -1,0 +1,42 @@
+# Erasure with a deadline
+
+## Problem
+
+After a purge, the document and the signer's address were still on the disks. Reading the code gave eight locations:
+
+| Location | Why the bytes stayed |
+| --- | --- |
+| Packs | A full pack is compacted only once a quarter is dead. |
+| Raft logs | They are trimmed by size: 32,768 entries or 16 MiB. An idle shard never gets there. |
+| `commit.log` | Segments are reused, never cleared, and a reused segment keeps its tail. |
+| Pebble's tables | A tombstone meets its value only in a compaction. |
+| Pebble's lowest level | It keeps a value that a snapshot pinned, and the excised part of a table. `DB.Compact` does not rewrite that level. |
+| Pebble's logs | Up to seven are kept for reuse, with their content. |
+| `quarantine/` | It links the tables of the whole DB. |
+| `files/damaged/` | Only an operator deleted it. |
+
+## Options
+
+Only the last was built; the others were rejected by argument.
+
+| Option | For | Against |
+| --- | --- | --- |
+| A key per envelope, destroyed by the purge | Covers freed blocks and removed disks | The key itself needs this erasure. Files are shared by hash, stored data would have to be rewritten, and signing would pay for encryption. |
+| A queue of purges, each erased by its key range | Work in proportion to the purges | A step is also in the Raft log, the cross-site log and express copies, under other keys. A node whose replica has moved away never learns of the purge. Purges of earlier releases are in no queue. |
+| A periodic pass that runs only if a purge is outstanding | Free without purges | A reseeding loses the rows that say so, and the pass would be skipped for good. |
+| **An unconditional pass per node** | One rule: a pass removes all that was deleted before it. It needs no other node. | It can rewrite a node's data three times per deadline. That is 4.6 MB/s for a hot tier of 4 TB, but 116 MB/s for 100 TB without an archive (computed). |
+
+The gauge is separate from the pass, so a fault in its bookkeeping cannot prevent an erasure. It uses one row per shard and second with a purge, a watermark
+per node, and their minimum in the site map. It infers from completed rounds of cleanup that a purge's files are deleted. A file that a round postpones twice,
+for a pin or a move, can therefore outlast the gauge; the next pass after its deletion still erases it.
+
+## Failures and wrong guesses
+
+- Zeroing `commit.log` would make the next start quarantine the disk, because the last acknowledged record must be intact. So an empty record moves through the segments, and each such write fills its segment with zeros.
+- Switching off the reuse of Pebble's logs made two crash tests fail in most runs. A stop rewrote the inventory without the deleted logs before the directory was synced. A power loss brought a log back, and the intact disk went to the quarantine. Reuse had made that deletion rare. The stop now syncs the directory first. The first guess, a missing sync at the start, was wrong.
+- One tombstone after a table's first key cannot overlap a table with a single key, so two surround that key.
+
+## Evidence
+
+`test/virtual/erasure_test.go` searches every disk for random markers in a name, an address and a file: on an idle cluster at the deadline, when the status first
+reports the erasure, behind a dead node, and after a restored disk. The cost of a pass on a large store is not measured.
