@@ -32,7 +32,7 @@ func listFullNodes(members []ids.NodeID, ballots []ballot) (nodes []ids.NodeID) 
 func (m *Monitor) voteWhile(reason nodehealth.Reason, hasFault func() bool) {
 	m.shared.startTask(func(ctx context.Context) {
 		var backoff voteBackoff
-		for clock.SleepUntilTick(ctx, spaceCheckInterval) == nil {
+		for clock.Sleep(ctx, spaceCheckInterval) == nil {
 			if !hasFault() {
 				continue
 			}

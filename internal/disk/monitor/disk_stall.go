@@ -37,14 +37,14 @@ func WatchDisk(ctx context.Context, directory string, probeDisk func() error, is
 func waitForStall(ctx context.Context, probeDisk func() error, isSlow *atomic.Bool) (isStalled bool) {
 	var completedCount atomic.Int64
 	go func() {
-		for clock.SleepUntilTick(ctx, probeInterval) == nil {
+		for clock.Sleep(ctx, probeInterval) == nil {
 			if err := probeDisk(); err != nil {
 				slog.Debug("a probe of the disk failed", "error", err) // The stores handle a full or failing disk.
 			}
 			completedCount.Add(1)
 		}
 	}()
-	for lastCount, elapsed := int64(0), time.Duration(0); clock.SleepUntilTick(ctx, tickInterval) == nil; elapsed += tickInterval {
+	for lastCount, elapsed := int64(0), time.Duration(0); clock.Sleep(ctx, tickInterval) == nil; elapsed += tickInterval {
 		count, isLate := completedCount.Load(), elapsed >= probeInterval+slowThreshold
 		if isLate || count != lastCount {
 			isSlow.Store(isLate)

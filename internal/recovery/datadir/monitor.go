@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/base/atomicfile"
-	"serafin.example/store/internal/base/clock"
 )
 
 const (
@@ -47,11 +46,13 @@ func (d *Directory) ReportDamage(damage error) {
 }
 
 func (d *Directory) runMonitor() {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
 	for {
 		select {
 		case <-d.stopSignal:
 			return
-		case <-time.After(clock.AlignDelay(pollInterval, pollInterval)):
+		case <-ticker.C:
 		}
 		d.checkLocation()
 		d.watcher.PollFiles()

@@ -40,7 +40,7 @@ func (c *SiteController) RunFenceMonitor(ctx context.Context) {
 // waitForChange returns nil once getValue differs from previous, or after timeout.
 func waitForChange(ctx context.Context, timeout time.Duration, getValue func() bool, previous bool) error {
 	for deadline := time.Now().Add(timeout); ; {
-		if err := clock.SleepUntilTick(ctx, changePollInterval); err != nil || getValue() != previous || time.Now().After(deadline) {
+		if err := clock.Sleep(ctx, changePollInterval); err != nil || getValue() != previous || time.Now().After(deadline) {
 			return err
 		}
 	}
