@@ -17,7 +17,7 @@ Only the last was built.
 | Ask the shards about every file past its grace period | That is nearly every download, and costs 1.4 ms of CPU with 256 shards. |
 | Repair passes on the age of the upload | Cleanup would delete sooner on that evidence, and the log, which is the queue of candidates, would no longer be in order of time. |
 | One bit, "unconfirmed", and any recent upload serves the file | It fails the existing tests, as follows. |
-| Four origins, and an age with two bounds | Chosen. [The manual](../docs/cleanup.md#missed-deletes) has the rule. |
+| Four origins, and an age with two bounds | Chosen. [The manual](../docs/files.md#missed-deletes) has the rule. |
 
 Positive evidence fails safely: to lose it costs a question to the peer site or the shards. It lies in the record of the copy, so it is as durable as the bytes.
 

@@ -17,7 +17,7 @@ That also withheld `in_sync`, the comparison of files and every later takeover, 
 | Ask the witness before each step under a grant | Rejected: it puts the witness on the request path, and does nothing for private envelopes. |
 | Publish "no write since" to the witness | Rejected on paper. It holds only until the last heartbeat, and the restored twin was cut from the witness right then. |
 | Let the partly trusted group attach, and send a hold by comparison | Rejected on paper. A hold blocks takeovers, and trust depends on verdicts that a seeding or the next restart replaces. |
-| Confirm the group, and keep ranges of births in doubt at both sites | Chosen. [The rule](../docs/protocol.md#doubted-envelopes) changes nothing in takeover, file transfer or the status, because the group is no longer recovering. |
+| Confirm the group, and keep ranges of births in doubt at both sites | Chosen. [The rule](../docs/recovery.md#doubted-envelopes) changes nothing in takeover, file transfer or the status, because the group is no longer recovering. |
 
 The ranges travel in the `Resync`. No new message or marker was needed: before it the peer cannot serve those envelopes, and a `Takeover` never skips it. To end a doubt, the site detaches once more.
 A range ends at the shard's last birth. Without that bound, markers alone put a shard in doubt, and Z13 would have remained.

@@ -13,7 +13,7 @@ The store knew the difference from its anchor files and counters. We had [argued
 | Always require the flag | Rejected. It would become part of the routine after a power loss. |
 | Refuse if any node is `behind` | Rejected on paper. One replaced disk of three would need the flag. And an empty disk is `behind` only until its first write. |
 | Two levels of authority at each decision | Rejected on paper. The site map bootstraps, waives voters and re-creates groups before a shard can see a loss, and the seeding that follows needs no operator. A refusal would come after the irreversible step. |
-| One check ahead of the request, by shard | Chosen. A refusal changes nothing, so the disks can still return. [The rule](../docs/protocol.md#cold-starts) is a pure function. |
+| One check ahead of the request, by shard | Chosen. A refusal changes nothing, so the disks can still return. [The rule](../docs/recovery.md#cold-starts) is a pure function. |
 
 ## What the check alone missed
 

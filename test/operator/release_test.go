@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/test/markdownlinks"
 	"serafin.example/store/test/prerequisite"
 	"serafin.example/store/test/testcluster"
 )
@@ -37,6 +38,9 @@ func TestReleaseArchiveRunsTheDemo(t *testing.T) {
 	} {
 		require.FileExists(t, filepath.Join(root, path))
 	}
+	deadLinks, err := markdownlinks.FindDeadLinks(os.DirFS(root), "licenses")
+	require.NoError(t, err)
+	require.Empty(t, deadLinks)
 	require.Contains(t, output.runProgram(t, filepath.Join(root, "serafin"), "version"), "serafin "+version+" ")
 	runDemo(t, filepath.Join(root, "serafin"))
 }

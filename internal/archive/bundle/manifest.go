@@ -1,4 +1,4 @@
-// Package bundle reads and writes the immutable object that holds one envelope with its files. See docs/bundle-format.md.
+// Package bundle reads and writes the immutable object that holds one envelope with its files. See docs/formats.md.
 package bundle
 
 import (

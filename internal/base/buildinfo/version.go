@@ -1,18 +1,38 @@
 // Package buildinfo identifies the build of the program.
 package buildinfo
 
-import "runtime/debug"
+import (
+	"fmt"
+	"runtime/debug"
+)
+
+// releaseNumber is the first section of CHANGELOG.md. scripts/release reads this line.
+const releaseNumber = "0.3"
 
 // release is set by scripts/release through the linker.
 var release string
 
-// GetVersion returns the release, or else the version that the go command derived from the repository.
+// GetVersion returns the version of a release archive, such as 0.3. Any other build adds its commit, as in 0.3+0123abcd.
 func GetVersion() string {
 	if release != "" {
 		return release
 	}
-	if info, isAvailable := debug.ReadBuildInfo(); isAvailable && info.Main.Version != "" {
-		return info.Main.Version
+	var settings []debug.BuildSetting
+	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
+		settings = info.Settings
 	}
-	return "(devel)"
+	return formatSourceVersion(settings)
+}
+
+func formatSourceVersion(settings []debug.BuildSetting) string {
+	revision, suffix := "source", ""
+	for _, setting := range settings {
+		switch {
+		case setting.Key == "vcs.revision":
+			revision = setting.Value
+		case setting.Key == "vcs.modified" && setting.Value == "true":
+			suffix = ".dirty"
+		}
+	}
+	return fmt.Sprintf("%s+%.8s%s", releaseNumber, revision, suffix)
 }

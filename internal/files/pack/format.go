@@ -11,7 +11,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 )
 
-// docs/pack-format.md describes the layouts in this file.
+// docs/formats.md describes the layouts in this file.
 const (
 	formatVersion  = 1
 	preambleMagic  = "SRFNPACK"

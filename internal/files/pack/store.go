@@ -3,7 +3,7 @@
 // The log packs are the source of truth: they hold small files, upload times and deletes, written
 // with one sync per batch. A streamed file has a pack of its own and a commit record in the log.
 // The index is checkpointed in the background and can be rebuilt from the packs.
-// docs/pack-format.md describes the files.
+// docs/formats.md describes the files.
 package pack
 
 import (

@@ -1,5 +1,5 @@
 // Package audit checks that the live nodes of a site hold each file that its envelopes reference, and repairs what they
-// lack. docs/cleanup.md has the rules.
+// lack. docs/files.md has the rules.
 //
 // page.go merges one page of the reference indexes and the pack indexes, which indexes.go lists, and repair.go acts on
 // the result. pass.go spreads the pages over the nodes. schedule.go decides when a pass is due and what it proves.

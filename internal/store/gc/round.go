@@ -1,5 +1,5 @@
 // Package gc deletes the files of a site that no envelope references, and evicts those that its archive holds.
-// docs/cleanup.md has the rules.
+// docs/files.md has the rules.
 //
 // round.go, sources.go, references.go, copies.go, eviction.go and replica.go hold the decisions. They have no I/O, goroutine or
 // wall clock, so a simulation can run them under any schedule. service.go and needs.go connect them to a node.
