@@ -15,7 +15,7 @@ import (
 
 const (
 	defaultBackupConcurrency = 32
-	maxBackupConcurrency     = 1024
+	maxBackupConcurrency     = 256
 )
 
 func newBackupCommand() *cobra.Command {
@@ -45,9 +45,9 @@ type backupFlags struct {
 	isJSON       bool
 }
 
-func addBackupFlags(command *cobra.Command, defaultConcurrency int) *backupFlags {
+func addBackupFlags(command *cobra.Command) *backupFlags {
 	f := &backupFlags{command: command, location: addRepositoryFlags(command)}
-	command.Flags().IntVar(&f.concurrency, "concurrency", defaultConcurrency, "envelopes in progress")
+	command.Flags().IntVar(&f.concurrency, "concurrency", defaultBackupConcurrency, "envelopes that are read from or written to the repository at a time")
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 	return f
 }
@@ -113,7 +113,7 @@ func newBackupInitCommand() *cobra.Command {
 
 func newBackupRunCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run --repository URL --key-file FILE --dir DIR", Short: "Store what has changed since the last run", Args: cobra.NoArgs}
-	flags := addBackupFlags(command, defaultBackupConcurrency).addClusterFlags(30 * time.Second)
+	flags := addBackupFlags(command).addClusterFlags(30 * time.Second)
 	var options backup.RunOptions
 	command.Flags().BoolVar(&options.IsFull, "full", false, "compare every envelope with the repository's listing")
 	command.Flags().BoolVar(&options.IsRepair, "repair", false, "like --full, and also read every object and replace the damaged ones")
@@ -140,7 +140,7 @@ func newBackupRunCommand() *cobra.Command {
 
 func newBackupVerifyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "verify --repository URL --key-file FILE", Short: "Check every file, hash chain and seal of a repository, without a cluster", Args: cobra.NoArgs}
-	flags := addBackupFlags(command, defaultBackupConcurrency)
+	flags := addBackupFlags(command)
 	flags.setRun(func(ctx context.Context, session backup.Session) error {
 		return flags.printReport(session.VerifyRepository(ctx))
 	})
@@ -149,7 +149,7 @@ func newBackupVerifyCommand() *cobra.Command {
 
 func newBackupPruneCommand() *cobra.Command {
 	command := &cobra.Command{Use: "prune --repository URL --key-file FILE --dir DIR", Short: "Delete the content of envelopes that were purged at least 14 days ago", Args: cobra.NoArgs}
-	flags := addBackupFlags(command, defaultBackupConcurrency).addClusterFlags(30 * time.Second)
+	flags := addBackupFlags(command).addClusterFlags(30 * time.Second)
 	retention := command.Flags().Duration("keep-purged", backup.DefaultPurgeRetention, "how long after its purge an envelope can be recovered")
 	flags.setRun(func(ctx context.Context, session backup.Session) error {
 		if *retention < 0 {

@@ -15,9 +15,6 @@ import (
 	"serafin.example/store/internal/cli/backup"
 )
 
-// defaultRestoreConcurrency hides the round trips to the other site.
-const defaultRestoreConcurrency = 128
-
 // selectionFlags holds the flags of a backup.Selection.
 type selectionFlags struct {
 	envelopeIDs             []string
@@ -61,7 +58,7 @@ func newBackupExportCommand() *cobra.Command {
 		Use:   "export --repository URL --key-file FILE (ENVELOPE... | --tenant NAME | --all)",
 		Short: "Write envelopes of a repository to ZIP files, also purged ones, without a cluster",
 	}
-	flags, selection := addBackupFlags(command, defaultBackupConcurrency), addSelectionFlags(command)
+	flags, selection := addBackupFlags(command), addSelectionFlags(command)
 	var options backup.ExportOptions
 	command.Flags().StringVarP(&options.OutputPath, "output", "o", "", "the new ZIP file of one envelope, or a directory for ENVELOPE.zip (default: the working directory)")
 	stepHash := command.Flags().String("step", "", "export the branch that ends with this step hash, as named by a run that has found it replaced")
@@ -85,7 +82,7 @@ func newBackupRestoreCommand() *cobra.Command {
 		Use:   "restore --repository URL --key-file FILE --dir DIR (--envelope ID | --tenant NAME | --all)",
 		Short: "Add envelopes of a repository to a cluster, with their ids, steps, seals and holds", Args: cobra.NoArgs,
 	}
-	flags, selection := addBackupFlags(command, defaultRestoreConcurrency).addClusterFlags(time.Minute), addSelectionFlags(command)
+	flags, selection := addBackupFlags(command).addClusterFlags(time.Minute), addSelectionFlags(command)
 	options := backup.RestoreOptions{OpenAuthority: func() (backup.Authority, error) {
 		cluster, err := flags.cluster.ReadCluster()
 		if err != nil {

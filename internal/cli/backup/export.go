@@ -38,7 +38,7 @@ func (s Session) ExportEnvelopes(ctx context.Context, options ExportOptions) (Re
 	}
 	info, statErr := os.Stat(options.OutputPath)
 	isDirectory := len(options.EnvelopeIDs) != 1 || options.OutputPath == "" || statErr == nil && info.IsDir()
-	entryCounts, err := c.visitEntries(ctx, "Exporting", options.Selection, func(ctx context.Context, entry repository.Entry) error {
+	entryCounts, err := c.visitEntries(ctx, "Exporting", options.Selection, c.Concurrency, func(ctx context.Context, entry repository.Entry) error {
 		path := options.OutputPath
 		if isDirectory {
 			if err := os.MkdirAll(cmp.Or(path, "."), 0o700); err != nil {

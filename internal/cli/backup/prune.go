@@ -49,7 +49,7 @@ func (p *pruner) runPrune(ctx context.Context, retention time.Duration) error {
 		err = checkSource(p.source, cluster)
 	}
 	if err == nil {
-		_, err = p.visitEntries(ctx, "Pruning envelopes", Selection{}, func(ctx context.Context, entry repository.Entry) error {
+		_, err = p.visitEntries(ctx, "Pruning envelopes", Selection{}, p.Concurrency, func(ctx context.Context, entry repository.Entry) error {
 			return p.pruneEntry(ctx, entry, cluster.Time.Add(-retention))
 		})
 	}

@@ -41,7 +41,8 @@ type restore struct {
 	lock          *sharedLock
 	batches       batchLimiter
 	uploadedFiles *oncePerFile
-	uploadBytes   *semaphore.Weighted
+	// These have the sizes Concurrency, maxLoadedBytes and maxUploadBytes.
+	transferSlots, loadedBytes, uploadBytes *semaphore.Weighted
 }
 
 // RestoreEnvelopes adds the selected envelopes to the cluster. A repeat continues an interrupted restore.
@@ -49,7 +50,8 @@ func (s Session) RestoreEnvelopes(ctx context.Context, options RestoreOptions) (
 	progress := s.startProgress("Restoring")
 	c, err := s.readCatalog(ctx, progress)
 	if err == nil {
-		r := &restore{catalog: c, options: options, uploadedFiles: newOncePerFile(), uploadBytes: semaphore.NewWeighted(maxUploadBytes)}
+		r := &restore{catalog: c, options: options, uploadedFiles: newOncePerFile()}
+		r.transferSlots, r.loadedBytes, r.uploadBytes = s.newTransferSlots(), semaphore.NewWeighted(maxLoadedBytes), semaphore.NewWeighted(maxUploadBytes)
 		r.batches = batchLimiter{jobSlots: semaphore.NewWeighted(maxBatchEnvelopeCount), waitForCluster: r.waitUntilInSync}
 		err = r.runRestore(ctx)
 	}
@@ -79,6 +81,7 @@ func (r *restore) runRestore(ctx context.Context) (err error) {
 	if err := setRestore(ctx, r.options.OpenAuthority, r.Repository.GetID()); err != nil {
 		return fmt.Errorf("start the restore: %w", err)
 	}
+	r.printNote("Restoring. Creates, purges and unknown ids answer 503 until the end.")
 	if err = r.importSelection(ctx, cluster); err == nil {
 		err = setRestore(ctx, r.options.OpenAuthority, "")
 	}
@@ -188,7 +191,7 @@ func (r *restore) importSelection(ctx context.Context, cluster backupapi.Cluster
 		stage  string
 		isOpen bool
 	}{{"Restoring open envelopes", true}, {"Restoring finished envelopes", false}} {
-		if _, err := r.visitEntries(ctx, pass.stage, r.options.Selection, func(ctx context.Context, entry repository.Entry) error {
+		if _, err := r.visitEntries(ctx, pass.stage, r.options.Selection, pipelineFactor*r.Concurrency, func(ctx context.Context, entry repository.Entry) error {
 			if name, _ := entry.FindNewestBundle(); name.IsOpen != pass.isOpen {
 				return nil
 			}

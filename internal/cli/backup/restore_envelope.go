@@ -16,6 +16,10 @@ import (
 const (
 	// maxUploadBytes bounds the bytes in flight, so that each upload crosses the link within a node's timeout.
 	maxUploadBytes = 64 << 20
+	// minUploadCharge bounds the number of uploads to what one node admits.
+	minUploadCharge = 256 << 10
+	// maxLoadedBytes bounds the memory and the temporary files of the envelopes that wait for the cluster.
+	maxLoadedBytes = 128 << 20
 	// maxEnvelopeUploadCount bounds the concurrent uploads of one envelope.
 	maxEnvelopeUploadCount = 4
 )
@@ -77,15 +81,33 @@ func (r *restore) transferEntry(ctx context.Context, entry repository.Entry) (Ou
 	case live.HasStep(name.Version, name.StepHash[:]) && !isNamed:
 		return OutcomeUnchanged, nil
 	}
-	var loaded *repository.Envelope
-	if err := r.readNewestBundle(ctx, entry, func(name repository.BundleName) (err error) {
-		loaded, err = r.Repository.LoadEnvelope(ctx, entry, name, r.sealKeys)
-		return err
-	}); err != nil {
+	loaded, release, err := r.loadEnvelope(ctx, entry)
+	if err != nil {
 		return "", err
 	}
-	defer loaded.Close()
+	defer release()
 	return r.transferEnvelope(ctx, loaded, backupapi.CompareRecords(loaded.Record, live))
+}
+
+// loadEnvelope keeps its transfer slot until the envelope fits into maxLoadedBytes.
+func (r *restore) loadEnvelope(ctx context.Context, entry repository.Entry) (loaded *repository.Envelope, release func(), err error) {
+	var size int64
+	err = runInSlot(ctx, r.transferSlots, func() error {
+		return r.readNewestBundle(ctx, entry, func(name repository.BundleName) (err error) {
+			if loaded, err = r.Repository.LoadEnvelope(ctx, entry, name, r.sealKeys); err != nil {
+				return err
+			}
+			size = min(loaded.GetSize(), maxLoadedBytes)
+			if err = r.loadedBytes.Acquire(ctx, size); err != nil {
+				loaded.Close()
+			}
+			return err
+		})
+	})
+	return loaded, func() {
+		loaded.Close()
+		r.loadedBytes.Release(size)
+	}, err
 }
 
 // transferEnvelope uploads the files also of an envelope that is present, because the cluster may have lost one.
@@ -138,10 +160,11 @@ func (r *restore) uploadFiles(ctx context.Context, loaded *repository.Envelope) 
 	for _, file := range loaded.Record.ListFiles() {
 		uploads.Go(func() error {
 			return r.uploadedFiles.runWork(file.Key, func() error {
-				if err := r.uploadBytes.Acquire(ctx, min(file.Size, maxUploadBytes)); err != nil {
+				charge := min(max(file.Size, minUploadCharge), maxUploadBytes)
+				if err := r.uploadBytes.Acquire(ctx, charge); err != nil {
 					return err
 				}
-				defer r.uploadBytes.Release(min(file.Size, maxUploadBytes))
+				defer r.uploadBytes.Release(charge)
 				r.batches.byteCount.Add(file.Size)
 				return r.Cluster.UploadFile(ctx, loaded.Record.GetKey(), file.Key.GetHash(), loaded.OpenFile(file.Key.GetHash()))
 			})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
@@ -52,9 +53,10 @@ type run struct {
 	options RunOptions
 	source  repository.Source
 	// startTime is by the cluster's clock.
-	startTime time.Time
-	copier    *envelopeCopier
-	lock      *sharedLock
+	startTime     time.Time
+	copier        *envelopeCopier
+	lock          *sharedLock
+	transferSlots *semaphore.Weighted
 	// abort ends the run after an error for which isFatal is true.
 	abort context.CancelCauseFunc
 	// isIncomplete is set if the repository may lack a step that was final at startTime.
@@ -88,7 +90,7 @@ func (s Session) FollowCluster(ctx context.Context, options RunOptions, interval
 }
 
 func (s Session) runPass(ctx context.Context, options RunOptions, sharing *sharingDetector) (Report, error) {
-	r := &run{Session: s, progress: s.startProgress("Backing up"), options: options}
+	r := &run{Session: s, progress: s.startProgress("Backing up"), options: options, transferSlots: s.newTransferSlots()}
 	r.copier = newEnvelopeCopier(s, r.progress, sharing, options.IsRepair)
 	r.lock = s.newSharedLock(r.copier.storedRoots.forgetAll)
 	if err := r.loadState(ctx); err != nil {

@@ -33,7 +33,9 @@ func (r *run) readClusterTime() time.Time { return r.startTime.Add(time.Since(r.
 
 func (s *shardRun) storeTombstone(ctx context.Context, record *backupapi.Record, purgeTimeUnixMicro int64) error {
 	record.Tombstone.PurgeTimeUnixMicro = purgeTimeUnixMicro
-	err := s.Repository.PutTombstone(ctx, repository.Entry{Shard: s.shard, Key: record.GetKey()}, record)
+	err := runInSlot(ctx, s.transferSlots, func() error {
+		return s.Repository.PutTombstone(ctx, repository.Entry{Shard: s.shard, Key: record.GetKey()}, record)
+	})
 	if err == nil {
 		s.countEnvelope(record.GetKey(), OutcomePurged)
 	}

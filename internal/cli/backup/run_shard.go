@@ -186,8 +186,11 @@ func (s *shardRun) startEnvelope(ctx context.Context, site ids.Site, key ids.Env
 	s.startedKeys[key] = true
 	return s.startJob(ctx, key, func() error {
 		if listed == nil {
-			entry, err := s.Repository.ReadEntry(ctx, s.source, key)
-			if listed = &entry; err != nil {
+			listed = &repository.Entry{}
+			if err := runInSlot(ctx, s.transferSlots, func() (err error) {
+				*listed, err = s.Repository.ReadEntry(ctx, s.source, key)
+				return err
+			}); err != nil {
 				return err
 			}
 		}
@@ -225,7 +228,7 @@ func (s *shardRun) copyEnvelope(ctx context.Context, site ids.Site, entry reposi
 	case record == nil:
 		return nil
 	case record.Tombstone == nil:
-		err = s.copier.copySteps(ctx, site, entry, record)
+		err = runInSlot(ctx, s.transferSlots, func() error { return s.copier.copySteps(ctx, site, entry, record) })
 	default:
 		err = s.copyTombstone(ctx, entry, record)
 	}

@@ -67,10 +67,10 @@ func (c *catalog) reportDamage(err error) error {
 }
 
 // visitEntries calls visit concurrently, until its first error. It returns the number of selected entries of each shard.
-func (c *catalog) visitEntries(ctx context.Context, stage string, selection Selection, visit func(context.Context, repository.Entry) error) ([]int64, error) {
+func (c *catalog) visitEntries(ctx context.Context, stage string, selection Selection, concurrency int, visit func(context.Context, repository.Entry) error) ([]int64, error) {
 	visits, visitCtx := errgroup.WithContext(ctx)
 	listings, listCtx := errgroup.WithContext(visitCtx)
-	visits.SetLimit(c.Concurrency)
+	visits.SetLimit(concurrency)
 	listings.SetLimit(maxActiveShardCount)
 	startVisit := func(entry repository.Entry, err error) error {
 		if err == nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cli/backup/clusterapi"
@@ -21,7 +22,7 @@ type Session struct {
 	Repository *repository.Repository
 	// Cluster is nil for Verify and the exports.
 	Cluster *clusterapi.Client
-	// Concurrency is the number of envelopes in progress.
+	// Concurrency is the number of envelopes that are read from or written to the repository at a time.
 	Concurrency int
 	// RetryTimeout is that of Cluster. It also bounds the wait for a lock.
 	RetryTimeout time.Duration
@@ -49,4 +50,20 @@ func visitConcurrently[Item any](ctx context.Context, concurrency int, items ite
 		visits.Go(func() error { return visit(ctx, item) })
 	}
 	return visits.Wait()
+}
+
+// pipelineFactor is the number of envelopes in progress for each one that transfers bytes from or to the repository.
+// The others wait for round trips between the sites.
+const pipelineFactor = 16
+
+func (s Session) newTransferSlots() *semaphore.Weighted {
+	return semaphore.NewWeighted(int64(s.Concurrency))
+}
+
+func runInSlot(ctx context.Context, slots *semaphore.Weighted, work func() error) error {
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
+	return work()
 }

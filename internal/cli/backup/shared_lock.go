@@ -26,7 +26,7 @@ type sharedLock struct {
 }
 
 func (s Session) newSharedLock(onRelease func()) *sharedLock {
-	return &sharedLock{session: s, jobSlots: semaphore.NewWeighted(int64(s.Concurrency)), onRelease: onRelease}
+	return &sharedLock{session: s, jobSlots: semaphore.NewWeighted(int64(pipelineFactor * s.Concurrency)), onRelease: onRelease}
 }
 
 // startJob must be followed by endJob unless it fails.
@@ -58,10 +58,10 @@ func (l *sharedLock) releaseAfterJobs(ctx context.Context) error {
 	if l.lock == nil {
 		return nil
 	}
-	if err := l.jobSlots.Acquire(context.WithoutCancel(ctx), int64(l.session.Concurrency)); err != nil {
+	if err := l.jobSlots.Acquire(context.WithoutCancel(ctx), int64(pipelineFactor*l.session.Concurrency)); err != nil {
 		return err
 	}
-	defer l.jobSlots.Release(int64(l.session.Concurrency))
+	defer l.jobSlots.Release(int64(pipelineFactor * l.session.Concurrency))
 	released := l.lock
 	l.lock = nil
 	l.onRelease()

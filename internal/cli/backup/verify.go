@@ -73,7 +73,7 @@ func (c *catalog) verifySelection(ctx context.Context, selection Selection, veri
 		return nil, err
 	}
 	verifiedRoots := newOncePerFile()
-	entryCounts, err := c.visitEntries(ctx, "Verifying", selection, func(ctx context.Context, entry repository.Entry) error {
+	entryCounts, err := c.visitEntries(ctx, "Verifying", selection, c.Concurrency, func(ctx context.Context, entry repository.Entry) error {
 		if err := verifyEntry(ctx, entry, verifiedRoots); err != nil {
 			return c.reportDamage(fmt.Errorf("envelope %s: %w", entry.Key.GetID(), err))
 		}

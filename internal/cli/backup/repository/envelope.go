@@ -142,5 +142,8 @@ func (e *Envelope) OpenFile(hash ids.Hash) *io.SectionReader {
 	return e.roots.newReader(e.rootOffsets[file.Root.Hash], file.Size)
 }
 
+// GetSize returns the bytes that the files occupy.
+func (e *Envelope) GetSize() int64 { return e.roots.size }
+
 // Close releases the files.
 func (e *Envelope) Close() { e.roots.releaseStorage() }

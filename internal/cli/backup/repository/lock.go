@@ -20,8 +20,8 @@ const (
 	exclusiveLockPrefix = locksPrefix + "exclusive-"
 	// LockPollInterval is the period at which a waiting process lists the locks.
 	LockPollInterval = 250 * time.Millisecond
-	// releaseTimeout bounds the deletion of a lock after its command was interrupted.
-	releaseTimeout = 30 * time.Second
+	// lockRequestTimeout bounds the write and the deletion of a lock, which no interruption ends.
+	lockRequestTimeout = 30 * time.Second
 )
 
 // Lock is an object that no timeout removes, because its holder may only be paused.
@@ -32,7 +32,7 @@ type Lock struct {
 
 // Release also works after ctx has ended.
 func (l *Lock) Release(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockRequestTimeout)
 	defer cancel()
 	return l.repository.eraseObjects(ctx, l.objectKey)
 }
@@ -41,6 +41,9 @@ func (r *Repository) putLock(ctx context.Context, prefix string) (*Lock, error) 
 	lock := &Lock{r, prefix + rand.Text()}
 	hostName, _ := os.Hostname() // The name is only a hint for the operator.
 	holder := fmt.Sprintf("process %d on host %q since %s", os.Getpid(), hostName, time.Now().UTC().Format(time.RFC3339))
+	// A canceled upload could complete after the release.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockRequestTimeout)
+	defer cancel()
 	if err := r.putBytes(ctx, lock.objectKey, []byte(holder)); err != nil {
 		return nil, cmp.Or(err, lock.Release(ctx))
 	}
