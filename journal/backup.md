@@ -1,0 +1,47 @@
+# Backup and restore
+
+A mistaken purge, or the loss of both sites, could be undone only by rolling back every disk. [docs/backup.md](../docs/backup.md) describes the result.
+
+## Finding changes
+
+| Option | Verdict |
+| --- | --- |
+| Compare every envelope in each run | Kept as the fallback. Its cost grows with the store. |
+| A new index of changes | Rejected: one more write per step, and a backfill. |
+| Read the feed rows after a position of each log, with one seek per tenant | Chosen. The rows exist at both sites and outlive a purge. |
+
+A position is safe only while no site can reuse it. The first idea was to void a cursor at every cold start, but then each failover costs a full scan.
+The second was to keep only positions that both sites have, but those stall during an outage. So a cursor has one part per site, bound to that site's run id,
+its bootstrap id and the groups of both logs. A scan of one site renews the other's part from the positions that both have. Every run asks both sites, because
+during a cut each accepts creates. In virtual time, two failovers under load needed no full scan; a rebuild and a rollback of all machines did.
+
+Scans ignore finality. Each envelope that they name is read like a client's, so no new rule decides what is final.
+
+## Other decisions
+
+| Problem | Choice | Rejected |
+| --- | --- | --- |
+| The 503 of a full restore must reach both sites and survive restarts | A signed key change, like the import of the seal keys | The site map, which a wipe loses; a flag in every shard |
+| A tombstone has no time, and `--purged-since` needs one | Read it from the purge's feed row | The time of the run, which would bring back earlier, intended purges |
+| A listing cannot show a deleted object | The checkpoint counts envelopes and policies | A second index of all objects |
+| A damaged repository must change nothing | Verify before the first change, which reads everything twice | Stopping halfway |
+| A long chain | One merge | Pieces, between which a completed envelope could expire |
+| Which files are shared | The client guesses | Asking the reference index, which knows only its shard |
+
+The counts do not reveal a deleted tombstone while its envelope still has a bundle, nor the reverse.
+
+## Speed
+
+No target has been shown. These figures are single runs on a shared, loaded machine, with envelopes of one 100 KiB file. They served only to find bottlenecks.
+
+| Run | Result |
+| --- | --- |
+| `scripts/measure-backup`, 1,000 envelopes, directory | The store wrote 581 MB/s, a backup 74 MB/s, and a restore reached 40 MB/s. A run after 1% more envelopes took 12% of the full one. |
+| The same with MinIO | 148, 62 and 35 MB/s, and 14% |
+| 4,000 envelopes, with 32, 64 and 128 in progress | 5.4, 2.7 and 1.8 s |
+
+Garbage collection was the first suspect, but the time fell with the concurrency, as it would if each read waited for a round trip between the sites. The read of an open envelope does.
+Sixteen times as many envelopes as transfers are therefore in progress. One run after that change took 4.2 s, so its gain is not established.
+The profile also showed a fifth of the client's time in creating each envelope's directory.
+
+Pacing first charged a read its elapsed time. With a round trip of 30 ms that allows a node 66 open envelopes per second, so the charge is now capped by the size of the response.
