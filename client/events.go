@@ -58,6 +58,9 @@ type EventPage struct {
 	HasMore bool `json:"has_more"`
 }
 
+// maxFeedQueryLength keeps a request line within the 8 KiB that proxies commonly allow. A longer query goes into the body.
+const maxFeedQueryLength = 7000
+
 // ReadEvents returns one page of the tenant's change feed.
 func (c *Client) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
 	return c.readEventPage(ctx, query, nil)
@@ -68,9 +71,12 @@ func (c *Client) readEventPage(ctx context.Context, query EventQuery, canRetry f
 	encoded := encodeQuery(map[string]string{
 		"cursor": query.Cursor, "limit": formatOptionalInteger(query.Limit), "wait_seconds": formatOptionalInteger(waitSeconds),
 	})
-	page, err := sendForJSON[EventPage](ctx, c, &call{
-		method: http.MethodGet, path: "/v1/events", query: encoded, extraIdleTimeout: query.Wait, isLongPoll: true, canRetry: canRetry,
-	})
+	request := &call{method: http.MethodGet, path: "/v1/events", query: encoded, extraIdleTimeout: query.Wait, isLongPoll: true, canRetry: canRetry}
+	if len(encoded) > maxFeedQueryLength {
+		request.method, request.query = http.MethodPost, ""
+		request.body = requestBody{contentType: "application/x-www-form-urlencoded", data: []byte(encoded)}
+	}
+	page, err := sendForJSON[EventPage](ctx, c, request)
 	if err == nil && page.Cursor == "" {
 		return EventPage{}, newVerificationError("event page has no cursor")
 	}

@@ -24,3 +24,14 @@ was set back, is found only while it is shorter than the cursor.
 With 16 copies of its test at once, a lost cursor got an empty page at site b in 7 of 48 runs. The rule for the peer's log needs a lease, and one read
 without a lease during the 735 ms of doubt ended the request. An attached shard now refuses such a read until it has a lease or a newer report.
 With `disable_peer_lease` that cursor gets 503 at the site that only mirrors the log.
+
+## Cursors longer than a request line (Z20)
+
+With 1,024 shards a new cluster's cursor has 8,211 characters, and nginx refuses request lines over 8 KiB by default.
+
+| Option | Result |
+| --- | --- |
+| Compress the cursor | Not built. Positions and times of a used cluster are nearly incompressible, so it would only move the limit. |
+| Send it in a header | Not built. Proxies apply the same limit to a header line. |
+| Store it on the server | Not built. A cursor must be valid at both sites, so each page would need a replicated write. |
+| **`POST /v1/events` with the same parameters as a form** | Chosen. One parser serves both methods. The Go client and the CLI use it for a query of over 7,000 characters. |

@@ -49,7 +49,7 @@ func (c *call) computeDemand() admission.Demand {
 	demand := admission.Demand{Account: admission.Account{Tenant: c.identity.Tenant, Class: admission.ClassStep}}
 	pattern := c.route.pattern
 	isFileRoute := pattern == filesPattern || pattern == filePattern
-	if c.request.Method != http.MethodPost && c.request.Method != http.MethodPut {
+	if c.request.Method != http.MethodPost && c.request.Method != http.MethodPut || pattern == eventsPattern {
 		if isFileRoute {
 			demand.Class = admission.ClassDownload
 		} else if pattern == envelopesPattern || pattern == eventsPattern {

@@ -23,3 +23,24 @@ func TestLongestFeedCursorIsWithinTheHeaderLimit(t *testing.T) {
 		require.Equal(t, http.StatusOK, response.StatusCode, name)
 	}
 }
+
+func TestFeedTakesItsParametersFromAForm(t *testing.T) {
+	f := newFixture(t)
+	f.options.ShardCount = config.MaxShardCount
+	f.startServer()
+	longestCursor := strings.Repeat("0", config.MaxShardCount*storeapi.MaxFeedCursorLengthPerShard)
+	for _, example := range []struct {
+		path, form, expectedText string
+		expectedStatus           int
+	}{
+		{"/v1/events", "limit=5&cursor=" + longestCursor, `"cursor":"next"`, http.StatusOK},
+		{"/v1/events", "", `"cursor":"next"`, http.StatusOK},
+		{"/v1/events", "limit=0", "limit is", http.StatusBadRequest},
+		{"/v1/events?cursor=now", "", "as a form in the body", http.StatusBadRequest},
+		{"/v1/events", "cursor=" + longestCursor + strings.Repeat("0", headerLengthBesideCursor), "too_large", http.StatusRequestEntityTooLarge},
+	} {
+		response := f.sendRequest(http.MethodPost, example.path, example.form, headers{"Content-Type": "application/x-www-form-urlencoded", "Expect": "100-continue"})
+		require.Equal(t, example.expectedStatus, response.status, response.body)
+		require.Contains(t, response.body, example.expectedText)
+	}
+}

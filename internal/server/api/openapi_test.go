@@ -162,6 +162,8 @@ func TestServerMatchesDocument(t *testing.T) {
 	holds := testRequest{method: "GET", path: envelopePath + "/holds"}
 	hold, release := testRequest{method: "PUT", path: holds.path + "/case"}, testRequest{method: "DELETE", path: holds.path + "/case"}
 	tenantRequests = append(tenantRequests, holds, hold, release)
+	eventsByForm := testRequest{"POST", "/v1/events", "cursor=now&limit=5&wait_seconds=0", headers{"Content-Type": "application/x-www-form-urlencoded"}}
+	tenantRequests = append(tenantRequests, eventsByForm)
 	checkAll := func(expectedStatus int, requests ...testRequest) {
 		for _, request := range requests {
 			c.checkExchange(request, expectedStatus)
@@ -194,6 +196,9 @@ func TestServerMatchesDocument(t *testing.T) {
 		manualAction.withBody(`{"type":"sign","party_id":"p1"}`), list, events,
 		manualAction.withBody(`{"type":"seal","files":[{"sha256":"`+documentHash+`"}]}`), read.withPath(manualPath))
 	checkAll(400, list.withPath("/v1/envelopes?limit=0"), events.withPath("/v1/events?limit=0"))
+	checkAll(200, eventsByForm)
+	checkAll(400, eventsByForm.withBody("limit=0"))
+	checkAll(413, eventsByForm.withBody("cursor="+strings.Repeat("0", computeHeaderLimit(0))))
 	checkAll(204, mode, purge)
 	for _, download := range []testRequest{get, head} {
 		checkAll(206, download.withHeaders(headers{"Range": "bytes=1-2"}))

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/domain/storeapi"
 )
@@ -60,8 +61,22 @@ func (c *call) writePage(minSize int, encodeBody func() ([]byte, error)) error {
 	return nil
 }
 
-func (c *call) listEvents() error {
-	query, err := parseFeedQuery(c.request.RawQuery)
+func (c *call) listEvents() error { return c.writeEventPage(c.request.RawQuery) }
+
+// listEventsByForm takes the parameters from the body, because a cursor can exceed a proxy's limit for a request line.
+func (c *call) listEventsByForm() error {
+	if c.request.RawQuery != "" {
+		return problem.Errorf(problem.InvalidRequest, "POST %s takes its parameters as a form in the body, but has the query %.80q", eventsPattern, c.request.RawQuery)
+	}
+	form, err := c.readJSONBody(int64(computeHeaderLimit(c.ShardCount)))
+	if err != nil {
+		return err
+	}
+	return c.writeEventPage(string(form))
+}
+
+func (c *call) writeEventPage(rawQuery string) error {
+	query, err := parseFeedQuery(rawQuery)
 	if err != nil {
 		return err
 	}
