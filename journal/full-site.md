@@ -59,3 +59,11 @@ In virtual time, with two of three nodes full, each refusal and each of 144 othe
 **Cost.** One more round trip for steps with files in that state, also in a large site whose groups all have space, because a site does not know its peer's placement.
 
 **Left.** If another program takes two disks from over nine eighths to under the whole reserve within 250 ms, a step in flight still blocks its shard.
+
+## A test that raced the fence
+
+`TestFullSiteThatCannotFenceItselfRefusesOnlyNewFiles` filled both sites, freed space at site a, and expected a `two_site` create at site b. But b was still full, and a full site whose peer has
+space fences itself at its next check, as designed. The test passed only while its create ended before that check. Aligning the nodes' polls to shared ticks (`f8719e38`) moved the check, and the test failed
+in 16 of 28 runs, against 0 of 28 before. That change had no measured gain, and was reverted. The first guess, a wrong fence, was false.
+
+The test now requires the fence, then frees space at b, and requires the same `two_site` create.

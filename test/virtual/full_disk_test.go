@@ -69,15 +69,13 @@ func requireServiceWithoutNewFiles(t *testing.T, s *scenario.Scenario, document 
 }
 
 func TestFullSiteThatCannotFenceItselfRefusesOnlyNewFiles(t *testing.T) {
-	for name, faults := range map[string][]string{
-		"without the witness": {"kill witness", "free-space a1 95%", "free-space a2 95%"},
-		"beside a full site":  {"free-space b 105%", "free-space a1 95%", "free-space a2 95%"},
-	} {
+	const fillPeer = "free-space b 105%"
+	for name, fault := range map[string]string{"without the witness": "kill witness", "beside a full site": fillPeer} {
 		t.Run(name, func(t *testing.T) {
 			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 				document, refused := history.NewFile(scenario.SmallFileSize), history.NewFile(scenario.SmallFileSize)
 				s.WaitForSuccess("a", s.NewCreate(document))
-				s.InjectFaults(faults...)
+				s.InjectFaults(fault, "free-space a1 95%", "free-space a2 95%")
 				time.Sleep(quickAnswerLimit) // the reports of the full nodes
 				requireFullDiskRefusal(t, s.SendOnce("b", s.NewCreate(refused)), "[a1 a2]", fenceTimeout)
 				for _, node := range []string{"b1", "b2", "b3"} {
@@ -88,6 +86,13 @@ func TestFullSiteThatCannotFenceItselfRefusesOnlyNewFiles(t *testing.T) {
 				requireFullDiskRefusal(t, s.SendOnce("a3", s.NewCreate(history.NewFile(scenario.SmallFileSize))), "the file", quickAnswerLimit)
 				requireServiceWithoutNewFiles(t, s, document)
 				s.InjectFaults("free-space a1 300%")
+				if fault == fillPeer {
+					// Site a has space again, so the full site b fences itself until it has space too.
+					s.WaitForStatus("b", "site b is fenced", func(status client.SiteStatus) bool { return status.Mode == client.ModeFenced })
+					s.InjectFaults("free-space b 300%")
+					s.WaitForState("a", client.StateInSync)
+					s.WaitForState("b", client.StateInSync)
+				}
 				require.Equal(t, client.TwoSite, s.WaitForSuccess("b", s.NewCreate(refused)).Durability)
 				checkHistoryWithoutRefusals(t, s)
 			}, scenario.WithoutCleanup)
