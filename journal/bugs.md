@@ -12,12 +12,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope` | [power-cuts](power-cuts.md) |
 | Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator`, `TestPowerCutDuringAReturnDoubtsNoVoidedCreate`, `TestPowerCutBeforeATakeoverArrivesNeedsNoOperator` | [power-cuts](power-cuts.md) |
 | Z14 | open | `TestTrustedAnchorsNeedNoOperatorAfterPowerCuts` | [power-cuts](power-cuts.md) |
-| Z16 | open | | A renewed API certificate breaks the CLI |
-| Z17 | open | | An expired operator token has no stated remedy |
-| Z19 | open | | A first start with a read-only configuration reports `steps_lost` |
-| Z20 | open | | A feed cursor of 1,024 shards exceeds a proxy's limit |
 | Z21 | open | `TestCommandsUseHTTPProxy` | Released docs have dead links. `HTTP_PROXY` and `OPTIONS /readyz` are fixed |
-| Z23 | open | | Five wrong assumptions about libraries and file systems, found by reading |
 | Z24 | open | | A stale clone of a node makes the original exit |
 | K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
 | K36b | open | | The rest of K36: a step in flight while another program fills two disks. [full-site](full-site.md#a-full-site-that-cannot-fence-itself) |
@@ -49,6 +44,10 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z15 | fixed | `TestNodesThatStopTogetherMoveEachLeadershipAtMostOnce` | [joint-stop](bugs/joint-stop.md) |
 | Z11 | fixed | `TestPowerCutInIsolationBlocksOnlyPrivateEnvelopes`, `TestRestoredMachinesRepeatNoStepAtEitherSite` | [power-cuts](power-cuts.md) |
 | Z18 | fixed | `TestDiskWithoutFreeInodesCountsAsFull` | [no-free-inodes](bugs/no-free-inodes.md) |
+| Z16, Z17 | fixed | `TestRenewalOfSuppliedAPICertificate`, `TestRenewedCertificatesOutliveTheFirstAuthority` | [scopes-and-expiry](scopes-and-expiry.md) |
+| Z19 | fixed | `TestWaitForAFirstBootstrapNamesAReadOnlyMarker` | [read-only-first-start](bugs/read-only-first-start.md) |
+| Z20 | fixed | `TestLongFeedCursorPassesAProxyThatLimitsTheRequestLine`, `TestFeedTakesItsParametersFromAForm` | [feed-cursors](feed-cursors.md#cursors-longer-than-a-request-line-z20) |
+| Z23 | fixed | `TestCPUTimesUnderAQuotaCoverOnlyTheProcess` | [library-assumptions](bugs/library-assumptions.md); two of its five uses are kept on purpose |
 | Z22 | fixed | `TestHTTP2PauseBetweenWritesIsNoWriteTimeout` | The write deadline of an HTTP/2 stream also ran between writes; each write now clears it |
 | VT1 | fixed | `TestNoSiteCommitsStepWhileItsFileIsHeldBack` | [failed-segment-counts-as-progress](bugs/failed-segment-counts-as-progress.md) |
 | VT2 | fixed | `TestSiteRecoversIfLastMachineBootsDuringColdStart`, `TestSummaryOfALargeGroup` | [stale-answer-repeats-cold-start](bugs/stale-answer-repeats-cold-start.md) |

@@ -49,6 +49,9 @@ func (m *Manager) waitForAdmission(ctx context.Context) (isDiskNew bool, err err
 		if !errors.Is(err, errNotAdmitted) {
 			return attempt.isDiskNew, err
 		}
+		if m.options.ReadOnlyMarkerPath != "" && m.cache.getRecord() == nil {
+			err = fmt.Errorf("if this is the first start of a new cluster, make the directory of %s writable on every node, and restart them; otherwise: %w", m.options.ReadOnlyMarkerPath, err)
+		}
 		m.admissionWait.Store(new(err.Error()))
 		if time.Since(lastLogTime) >= admissionLogInterval {
 			m.logger.Warn("waiting for admission to the site", "reason", err)

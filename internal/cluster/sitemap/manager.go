@@ -49,6 +49,8 @@ type Options struct {
 	// Members gives the nodes that bootstrap the site, and receives the roster of every later map.
 	Members    *membership.Directory
 	ShardCount int
+	// ReadOnlyMarkerPath is the path of a bootstrap marker that is ignored because it cannot be removed, or "".
+	ReadOnlyMarkerPath string
 	// ReplaceAfter is how long a node must be down before its replicas are re-created on other
 	// nodes. Zero means config.DefaultReplaceAfter.
 	ReplaceAfter time.Duration

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,7 @@ const (
 	slowThreshold = 2 * time.Second
 	stallTimeout  = 10 * time.Second
 	blockSize     = 4096
+	probeFileName = ".disk-probe"
 )
 
 // WatchDisk calls onStall once a probe of the disk of directory has taken stallTimeout. It returns then, or when ctx ends.
@@ -70,7 +72,11 @@ type prober struct {
 
 func (p *prober) probeDisk() (err error) {
 	if p.file == nil {
-		if p.file, err = os.OpenFile(p.directory, os.O_RDWR|unix.O_TMPFILE, 0o600); err != nil {
+		// Not every file system has O_TMPFILE. A file that a crash leaves here is reused and removed.
+		if p.file, err = os.OpenFile(filepath.Join(p.directory, probeFileName), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+			return err
+		}
+		if err = os.Remove(p.file.Name()); err != nil {
 			return err
 		}
 	}

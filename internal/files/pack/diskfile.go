@@ -74,21 +74,6 @@ func (f *diskFile) writeBytes(data []byte, offset int64) error {
 	return nil
 }
 
-// startWriteback waits for earlier writeback and starts that of the first length bytes. It makes
-// nothing durable.
-func (f *diskFile) startWriteback(length int64) error {
-	_, err := f.SyncTo(length)
-	return f.disk.checkSync(f.path, err)
-}
-
-// completeWriteback is startWriteback, and waits for it. vfs.File can wait only by starting again.
-func (f *diskFile) completeWriteback(length int64) error {
-	if err := f.startWriteback(length); err != nil {
-		return err
-	}
-	return f.startWriteback(length)
-}
-
 // makeDurable returns nil if the file's first length bytes survive a crash under its path.
 func (f *diskFile) makeDurable(length int64) error {
 	if err := f.disk.checkSync(f.path, f.SyncData()); err != nil {

@@ -6,3 +6,7 @@ func (f *diskFile) statOwnPath() (fileStatus, error) { return f.disk.statPath(f.
 
 // evictCachedPages is needed on Linux only.
 func (f *diskFile) evictCachedPages(_, _ int64) error { return nil }
+
+// startWriteback and completeWriteback only smooth the writes on Linux.
+func (f *diskFile) startWriteback(int64) error    { return nil }
+func (f *diskFile) completeWriteback(int64) error { return nil }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/archive/objectstore"
@@ -41,20 +40,8 @@ func NewSystemEnvironment() Environment {
 		IsWritable:      func(directory string) bool { return unix.Access(directory, unix.W_OK) == nil },
 		NewDiskProbe:    monitor.NewDiskProbe,
 		ReadClocks:      clock.ReadClocks,
-		ReadCPUTimes:    readCPUTimes,
+		ReadCPUTimes:    newCPUTimesReader(countUsableCores()),
 		OpenObjectStore: objectstore.Open,
 		ExitProcess:     logqueue.ExitProcess,
 	}
-}
-
-// readCPUTimes covers the whole machine, since the kernel does much of a node's work. Without
-// /proc the times stay 0, which counts as an idle machine.
-func readCPUTimes() pacing.CPUTimes {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return pacing.CPUTimes{}
-	}
-	stat, _ := proc.Stat()
-	total := stat.CPUTotal
-	return pacing.CPUTimes{Busy: total.User + total.System + total.IRQ + total.SoftIRQ, Idle: total.Idle + total.Iowait + total.Nice}
 }

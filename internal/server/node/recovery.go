@@ -35,6 +35,14 @@ func (r diskRecovery) HasBootstrapMarker() bool {
 	return err == nil && r.environment.IsWritable(r.process.Directory)
 }
 
+// findReadOnlyMarker returns the path of a marker that HasBootstrapMarker ignores, or "".
+func (r diskRecovery) findReadOnlyMarker() string {
+	if _, err := r.environment.FS.Stat(r.getMarkerPath()); err != nil || r.HasBootstrapMarker() {
+		return ""
+	}
+	return r.getMarkerPath()
+}
+
 func (r diskRecovery) RemoveBootstrapMarker() error {
 	if !r.HasBootstrapMarker() {
 		return nil
