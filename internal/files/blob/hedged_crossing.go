@@ -41,6 +41,7 @@ func (u *Upload) watchCrossing() (onEnd func(error)) {
 	if u.Size > transfer.InitialWindow {
 		return func(error) {}
 	}
+	u.peer.selector.recordCrossing(u.peerStream.GetNode(), u.Size-u.peerStream.PrefixSize)
 	w := &crossingWatcher{upload: u, startTime: time.Now()}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"serafin.example/store/internal/base/clock"
@@ -20,6 +21,8 @@ import (
 type NodeSelector struct {
 	*environment
 	peerReplicas *peerReplicaCache
+	// warmUpSize is the largest size of the crossingCount files that this node has sent to the peer site.
+	warmUpSize, crossingCount atomic.Int64
 }
 
 // orderNodes puts healthy replicas before healthy substitutes, and this node first among the
@@ -97,8 +100,8 @@ func (s *NodeSelector) selectPartner(excluded []ids.NodeID) (ids.NodeID, error) 
 // sparePartnerCount nodes share the files of a late partner, so that none gets twice its share.
 const sparePartnerCount = 2
 
-// listSparePartners returns the usable nodes among those that follow partner. It opens their connections,
-// and omits a node until then, since a handshake takes longer than most late files.
+// listSparePartners returns the usable nodes among those that follow partner. It warms up their connections,
+// and omits a node until then, since a handshake or slow start takes longer than most late files.
 func (s *NodeSelector) listSparePartners(partner ids.NodeID) (spares []ids.NodeID) {
 	partners := s.options.GetPeerNodes()
 	for offset := 1; offset <= min(sparePartnerCount, len(partners)-1); offset++ {
@@ -107,11 +110,25 @@ func (s *NodeSelector) listSparePartners(partner ids.NodeID) (spares []ids.NodeI
 			continue
 		}
 		s.options.Transport.PrepareConnection(node, transport.ChannelBulk)
-		if s.options.Transport.PrepareConnection(node, transport.ChannelBulkWrite) {
+		if s.links.WarmUpConnection(node, s.warmUpSize.Load()) {
 			spares = append(spares, node)
 		}
 	}
 	return spares
+}
+
+// warmUpInterval is the number of crossings after which the spare partners are prepared. Their padding is then within hedgeShare.
+const warmUpInterval = 64
+
+// recordCrossing takes the number of bytes of a file that leaves for partner.
+func (s *NodeSelector) recordCrossing(partner ids.NodeID, byteCount int64) {
+	if byteCount <= MaxSimultaneousSize {
+		return
+	}
+	s.warmUpSize.Store(max(s.warmUpSize.Load(), byteCount))
+	if s.crossingCount.Add(1)%warmUpInterval == 0 {
+		s.listSparePartners(partner)
+	}
 }
 
 func (s *NodeSelector) avoidPartner(partner ids.NodeID, lateness time.Duration) {

@@ -78,6 +78,7 @@ type Links struct {
 // link is the state of one destination.
 type link struct {
 	delivery deliveryEstimator
+	warmUp   warmUp
 	// unacknowledgedBytes counts the segments beyond InitialWindow, and laneBytes all unanswered bytes of each connection.
 	unacknowledgedBytes atomic.Int64
 	laneBytes           [transport.WriteLaneCount]atomic.Int64

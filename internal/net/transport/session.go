@@ -154,6 +154,9 @@ func (t *Transport) serveInbound(tcp net.Conn, handshake *tcpsocket.TrackedConne
 	defer t.trackInbound(inbound, false)
 	_, channel := parseProtocolName(secure.ConnectionState().NegotiatedProtocol)
 	monitor := &responseMonitor{channel: channel, maxChecks: 1, onOverdue: func() { inbound.enqueueReply(frameKeepAlive, 0, nil) }}
+	if channel == ChannelBulkStream {
+		tcpsocket.EnlargeReceiveBuffer(tcp)
+	}
 	raw.onRead = t.trackReadTime(route{peer, channel}, inbound, monitor.expectResponse)
 	monitor.expectResponse() // The handshake may have read the first frames already.
 	return t.runVersionedSession(&session{
