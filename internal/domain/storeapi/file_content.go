@@ -15,4 +15,6 @@ type FileContent struct {
 	MaxSize int64
 	// EnvelopeHint is the zero value, or for PutFile an envelope of the tenant with one of whose files Body may start.
 	EnvelopeHint ids.EnvelopeKey
+	// IsRequestComplete, unless nil, reports whether the last byte of the whole request has arrived. It must not overlap a read of Body.
+	IsRequestComplete func() bool
 }

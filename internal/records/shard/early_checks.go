@@ -25,6 +25,8 @@ type earlyCheck struct {
 	intactKeys map[ids.FileKey]bool
 	// onFinished is nil unless an operation waits for the call.
 	onFinished func()
+	// clockComparison began after the last byte of an announced request, and becomes that of its operation. It may be nil.
+	clockComparison <-chan struct{}
 }
 
 func (l *leadership) startEarlyCheck(files []ids.FileInfo) *earlyCheck {
@@ -82,8 +84,9 @@ func (a *announcedChecks) takeCheck(now time.Time, id uint64) *earlyCheck {
 }
 
 // PrepareSignature starts the file checks of a request that a node has received, and will submit with announcementID.
-// It has no effect unless this replica leads the home of the open envelope.
-func (r *Replica) PrepareSignature(key ids.EnvelopeKey, stepType envelope.StepType, announcementID uint64) {
+// It has no effect unless this replica leads the home of the open envelope. The comparison of clocks starts only with
+// isRequestComplete, because a client could otherwise finish its request after a suspension that hides the expiry.
+func (r *Replica) PrepareSignature(key ids.EnvelopeKey, stepType envelope.StepType, announcementID uint64, isRequestComplete bool) {
 	l := r.leader
 	if l == nil || !l.confirmer.canServe() {
 		return
@@ -95,7 +98,10 @@ func (r *Replica) PrepareSignature(key ids.EnvelopeKey, stepType envelope.StepTy
 		return
 	}
 	files := getStepFiles(key, target.steps)
-	l.announcedChecks.checks[announcementID] = l.startEarlyCheck(files)
+	check := l.startEarlyCheck(files)
+	if l.announcedChecks.checks[announcementID] = check; isRequestComplete {
+		check.clockComparison = l.requestClockComparison(target)
+	}
 	if target.state.IsCompletedBy(&envelope.Request{Type: stepType}) {
 		l.environment.PrefetchPins(files)
 	}

@@ -74,7 +74,7 @@ func TestSignatureUsesOnlyASuccessfulCheckOfItsOwnAnnouncement(t *testing.T) {
 		pair, signature := newPairBeforeSignature(t)
 		home := deferCalls(pair.groups[ids.SiteA])
 		home.frozenTime = time.Now()
-		home.replicas[0].PrepareSignature(ids.EnvelopeKey(signature.EnvelopeKey), signature.Request.Type, 1)
+		home.replicas[0].PrepareSignature(ids.EnvelopeKey(signature.EnvelopeKey), signature.Request.Type, 1, true)
 		home.frozenTime = home.frozenTime.Add(test.age)
 		logPosition := home.replicas[0].leader.protocol.LogPosition
 		results := home.startWrite(signature, test.announcementID)

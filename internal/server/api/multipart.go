@@ -93,13 +93,15 @@ func (c *call) readRequestParts(parts *partReader, envelopeKey ids.EnvelopeKey, 
 // partReader reads the parts of a multipart body in turn. Its errors are io.EOF or a *problem.Error.
 type partReader struct {
 	body      io.Reader
+	detector  truncationDetector
 	input     io.LimitedReader
 	multipart *multipart.Reader
 	current   *multipart.Part
 }
 
 func newPartReader(body io.Reader, boundary string) *partReader {
-	r := &partReader{body: body, input: io.LimitedReader{R: &truncationDetector{source: body, finalBoundary: "--" + boundary + "--"}}}
+	r := &partReader{body: body, detector: truncationDetector{source: body, finalBoundary: "--" + boundary + "--"}}
+	r.input.R = &r.detector
 	r.multipart = multipart.NewReader(&r.input, boundary)
 	return r
 }
@@ -139,10 +141,12 @@ type truncationDetector struct {
 	source        io.Reader
 	finalBoundary string
 	tail          []byte
+	byteCount     int64
 }
 
 func (d *truncationDetector) Read(buffer []byte) (int, error) {
 	length, err := d.source.Read(buffer)
+	d.byteCount += int64(length)
 	tailLength := len(d.finalBoundary) + maxPaddingLength
 	d.tail = append(d.tail, buffer[max(length-tailLength, 0):length]...)
 	d.tail = slices.Delete(d.tail, 0, max(len(d.tail)-tailLength, 0))

@@ -90,6 +90,9 @@ func (s *partStager) readParts(parts *partReader) error {
 			return problem.Errorf(problem.InvalidRequest, "part name %.80q is not the sha256 of a file in the request", name)
 		}
 		content := storeapi.FileContent{ExpectedHash: &hash, Body: &fileReader{source: parts}, MaxSize: s.call.request.ContentLength}
+		if s.group == nil {
+			content.IsRequestComplete = func() bool { return parts.detector.byteCount == s.call.request.ContentLength }
+		}
 		switch reference.partCount++; {
 		case reference.partCount == 1:
 			err = s.stagePart(content)

@@ -17,7 +17,7 @@ import (
 const minAnnouncedSize = 16 << 10
 
 // announceStagedFile announces a signature with its first file, and otherwise returns 0.
-func (s *EnvelopeService) announceStagedFile(target storeapi.StageTarget, file ids.FileInfo) (announcementID uint64) {
+func (s *EnvelopeService) announceStagedFile(target storeapi.StageTarget, file ids.FileInfo, isRequestComplete bool) (announcementID uint64) {
 	if target.Key == (ids.EnvelopeKey{}) {
 		target.Key = s.newCreateKey(file.Key.GetTenant(), target.Request, 0)
 	}
@@ -27,11 +27,11 @@ func (s *EnvelopeService) announceStagedFile(target storeapi.StageTarget, file i
 	if target.PrecedingBytes > 0 {
 		return 0
 	}
-	return s.announceSignatureOnce(target.Key, target.Request, nil)
+	return s.announceSignatureOnce(target.Key, target.Request, nil, isRequestComplete)
 }
 
 // announceSignatureOnce returns the value for shard.Operation.AnnouncementId. A request without files has no wait that a check could overlap.
-func (s *EnvelopeService) announceSignatureOnce(key ids.EnvelopeKey, request *envelope.Request, staged []storeapi.StagedFile) (announcementID uint64) {
+func (s *EnvelopeService) announceSignatureOnce(key ids.EnvelopeKey, request *envelope.Request, staged []storeapi.StagedFile, isRequestComplete bool) (announcementID uint64) {
 	if !shard.IsSignature(request.Type) || len(request.Files) == 0 {
 		return 0
 	}
@@ -39,7 +39,7 @@ func (s *EnvelopeService) announceSignatureOnce(key ids.EnvelopeKey, request *en
 		transfer, _ := staged[0].Transfer.(stagedTransfer)
 		return transfer.announcementID
 	}
-	return s.options.Shards.Announcer.AnnounceSignature(s.getShard(key), key, request.Type)
+	return s.options.Shards.Announcer.AnnounceSignature(s.getShard(key), key, request.Type, isRequestComplete)
 }
 
 // announceReferencedFiles starts the pins of the files that request names only by hash, on this node and at the peer site.

@@ -109,7 +109,9 @@ func (s *EnvelopeService) StageFile(ctx context.Context, tenant ids.Tenant, targ
 	epoch := s.options.SiteMap.GetMap().GetEpoch()
 	s.prefetchPins(tenant, target.Request.GetFiles(), *content.ExpectedHash)
 	var announcementID uint64
-	upload, err := s.uploadFile(ctx, tenant, target, content, func(file ids.FileInfo) { announcementID = s.announceStagedFile(target, file) })
+	upload, err := s.uploadFile(ctx, tenant, target, content, func(file ids.FileInfo) {
+		announcementID = s.announceStagedFile(target, file, content.IsRequestComplete != nil && content.IsRequestComplete())
+	})
 	if err != nil {
 		return storeapi.StagedFile{}, err
 	}

@@ -16,12 +16,15 @@ import (
 const (
 	// methodAnnounceFile continues with a file key and, for a small file, a zero byte. Programs before cluster version 5 ignore the latter form.
 	methodAnnounceFile = transport.MethodShardAnnounceFile
-	// methodAnnounceSignature continues with an envelope key, an announcement id (8 bytes) and a step type (1 byte).
-	// It needs cluster version 5.
+	// methodAnnounceSignature continues with an envelope key, an announcement id (8 bytes) and a step type (1 byte), which
+	// may include completeRequestFlag. It needs cluster version 5.
 	methodAnnounceSignature = transport.MethodShardAnnounceSignature
 	// methodCorrectLeader continues with a node id (4 bytes).
 	methodCorrectLeader = transport.MethodShardCorrectLeader
 )
+
+// completeRequestFlag stands for isRequestComplete of shard.Replica.PrepareSignature.
+const completeRequestFlag = 0x80
 
 // FileAnnouncer tells a shard's leader at the peer site of a file that precedes its step, so that the gate's
 // lookup overlaps the transfer. Likewise it tells the home of a signature, whose file checks then overlap the
@@ -62,29 +65,35 @@ func (a *FileAnnouncer) AnnounceFile(id ids.Shard, key ids.FileKey, isSmall bool
 
 // AnnounceSignature tells the origin of the envelope, which is usually its home. It returns the value for
 // shard.Operation.AnnouncementId, and does not block.
-func (a *FileAnnouncer) AnnounceSignature(id ids.Shard, key ids.EnvelopeKey, stepType envelope.StepType) (announcementID uint64) {
+func (a *FileAnnouncer) AnnounceSignature(id ids.Shard, key ids.EnvelopeKey, stepType envelope.StepType, isRequestComplete bool) (announcementID uint64) {
 	leader := a.chooseLeader(key.GetOrigin(), id)
 	if leader == 0 || !a.router.host.options.Transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules) {
 		return 0
 	}
 	announcementID = rand.Uint64()
+	typeAndFlag := byte(stepType)
+	if isRequestComplete {
+		typeAndFlag |= completeRequestFlag
+	}
 	if leader == a.router.self {
-		a.prepareSignature(id, key, stepType, announcementID)
+		a.prepareSignature(id, key, typeAndFlag, announcementID)
 	} else {
-		a.sendMessage(leader, methodAnnounceSignature, id, append(binary.BigEndian.AppendUint64(key[:], announcementID), byte(stepType)))
+		a.sendMessage(leader, methodAnnounceSignature, id, append(binary.BigEndian.AppendUint64(key[:], announcementID), typeAndFlag))
 	}
 	return announcementID
 }
 
-func (a *FileAnnouncer) prepareSignature(id ids.Shard, key ids.EnvelopeKey, stepType envelope.StepType, announcementID uint64) {
+func (a *FileAnnouncer) prepareSignature(id ids.Shard, key ids.EnvelopeKey, typeAndFlag byte, announcementID uint64) {
 	if hosted := a.router.host.findReplica(id); hosted != nil {
-		hosted.runTask(func() { hosted.replica.PrepareSignature(key, stepType, announcementID) })
+		hosted.runTask(func() {
+			hosted.replica.PrepareSignature(key, envelope.StepType(typeAndFlag&^completeRequestFlag), announcementID, typeAndFlag&completeRequestFlag != 0)
+		})
 	}
 }
 
 func (a *FileAnnouncer) handleSignature(request *transport.Request) {
 	if id, rest, isValid := a.cutShard(request.Payload, ids.EnvelopeKeyLength+8+1); isValid {
-		a.prepareSignature(id, ids.EnvelopeKey(rest), envelope.StepType(rest[len(rest)-1]), binary.BigEndian.Uint64(rest[ids.EnvelopeKeyLength:]))
+		a.prepareSignature(id, ids.EnvelopeKey(rest), rest[len(rest)-1], binary.BigEndian.Uint64(rest[ids.EnvelopeKeyLength:]))
 	}
 }
 
