@@ -86,3 +86,15 @@ there. A send without signers, and the large titles, were not measured again on 
 
 0.5 s for 50,000 rows is still missed. A row costs 0.33 ms of CPU over its six replicas, which would take 33 cores. The profile is flat: applying 26%, the
 memtable 16%, system calls 13%. Only one stored record per batch, expanded on first use, would change that, and every list and the feed would have to know it.
+
+## Other target delays beside signers
+
+`scripts/measure-bulk` on an idle machine with 32 cores. Alone, a send took 0.9 to 1.5 s. No setting reaches 1 s at a p99 of 60 ms, so the target stays at 3 ms.
+
+| Target delay | 50,000 rows beside 3,000 actions/s, s | Signers' p99, ms |
+| --- | --- | --- |
+| **3 ms** | 4.2, 4.2 | 68, 51 |
+| 6 ms | 2.0, 2.6 | 63, 63 |
+| 10 ms | 2.0, 2.0 | 72, 74 |
+| 20 ms | 2.1, 1.9 | 96, 107 |
+| 3 ms, with a floor of 1,024 rows; of 2,048 | 2.5; 1.6 | 64; 71 |

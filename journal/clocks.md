@@ -64,3 +64,7 @@ That window now includes the rest of the upload, up to the 1 s for which an anno
 **The overlap with the upload is removed;** `51fe0f78` has it. A [review](review-of-the-read-paths.md) found that stopped clocks also measure the 1 s of an announcement. An upload that spanned a
 pause of the whole site could thus be accepted long after `expires_at`, which `04f48ff` refuses. The comparison again starts when the leader gets the action, so it adds one round trip at any local delay.
 The test now allows the round trip plus one local hop, because its two means differed by up to 32.4 ms with hops of 6 ms.
+
+**The overlap with the local copies is restored.** An announcement starts the comparison only if the request has one file part, or none, and its last byte has arrived. No client can then finish a request after the comparison began.
+A request that had arrived whole before a pause can still get the time of its arrival. With hops of 6 ms, `expires_at` adds 18 ms at the home and 11 to 15 away; without them, 30.
+The test's bound is again the round trip plus 2 ms. It had no lower bound, so it also passed without any comparison; it has one now.

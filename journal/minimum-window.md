@@ -117,3 +117,16 @@ The shared minimum window is the part to build again: it is meant for the collap
 - The first refusal still needs a second or two of a growing queue, and longer in a mild overload. The actions of that time are as slow as before.
 - A load that the cores sustain at a high latency gets no refusal.
 - `bulkWindow` only sets the limit of a `Limiter`, from a signal of its own. It and the semaphores of `blob` remain.
+
+## A higher cost per request in large sites
+
+This shares the minimum window by the count of requests, and needs no timer. 5,000 actions/s of 4 KiB at 2 x 40 nodes on 24 cores, two runs of 6 s each.
+Actions count by their intended start, which overstates the throughput of a run with a long queue.
+
+| Factor on the cost of a request | Actions/s | p99, s | Answers of 503 |
+| --- | --- | --- | --- |
+| **1** | 1,180; 4,935 | 11.6; 6.9 | 6,908; 44 |
+| 13 | 4,460; 4,937 | 8.2; 6.2 | 588; 30 |
+| 40 | 1,886; 1,646 | 2.2; 2.8 | 0; 0 |
+
+It is not adopted. The factor 40 ends the 503, but misses both targets, and refuses with fewer than the guaranteed 256 requests in flight.

@@ -74,7 +74,7 @@ and 4.5% in a later one. So the recycling is removed, and the first rows of both
 | Relay, worst generator | 80 / 134, 78 / 126, 80 / 151 | | 0.43 | 67 |
 
 **The latency of actions and the CPU time are within the noise of `04f48ff`,** now with five replicas and a third holder of each new file. With routed clients the mean action spends 22 to 29 ms in local copies,
-11 to 15 in the commit and 45 to 52 in the confirmation, in series. The first equals the distance to the relay, so the [step must overlap its copies](serial-path.md). The slowest 1% wait 51 to 89 ms at the gate.
+11 to 15 in the commit and 45 to 52 in the confirmation, in series. The first equals the distance to the relay, but an [overlap of the step and its copies](overlapped-steps.md) gains little. The slowest 1% wait 51 to 89 ms at the gate.
 
 Faults at 750 actions/s with retries, one run each. No action failed. The healthy p99 of a second was 140 to 250 ms.
 
@@ -84,6 +84,17 @@ Faults at 750 actions/s with retries, one run each. No action failed. The health
 | A site goes silent | 1.42 s | |
 | It returns after 15 s | **8.0 s** | All nodes answered 429 for processors and disks. The p99 was 2.3 to 6.1 s for 6 s, and 270 to 1,250 ms for the remaining 23 s |
 
-That return (SR1) is worse than the earlier one, which had two thirds of the load, and no run of `04f48ff` stands beside it. It may be a regression: the [larger push window](site-return.md) sends more at once.
+That return (SR1) is worse than the earlier one, which had two thirds of the load, and no run of `04f48ff` stands beside it. It may be a regression: the [larger push window](site-return.md) sends more at once. [Later runs](return-at-peak.md) show none.
 
 The wait of 1.1 s is not explained. One healthy run had a wait of 1.05 s, with one TCP timeout and no repeated SYN; other runs had such timeouts and no such wait.
+
+## Questions for 2 x 40 machines
+
+The brief's site has 40 machines, and no commit of cluster version 5 has run on that many. Ten per site cannot answer these, because the p99 follows the slowest of all machines,
+and each node has four times the peers and a quarter of the traffic to each.
+
+1. How do p50 and p99 of `random` at 3,000 actions/s compare with release 0.2 and the relay, and where does the time go?
+2. What do a machine at half speed and a dead machine cost at that load?
+3. How long do clients wait when a site with 3 million open envelopes dies, and how fast does a returning site catch up?
+
+One scripted run answers all three. A rehearsal on 2 x 10 machines sets its schedule, and also measures the [warm connections](cold-connections.md) alone and an MTU of 1,500.
