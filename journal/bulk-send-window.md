@@ -98,3 +98,5 @@ memtable 16%, system calls 13%. Only one stored record per batch, expanded on fi
 | 10 ms | 2.0, 2.0 | 72, 74 |
 | 20 ms | 2.1, 1.9 | 96, 107 |
 | 3 ms, with a floor of 1,024 rows; of 2,048 | 2.5; 1.6 | 64; 71 |
+
+Six more alternating pairs of 3 and 6 ms confirm it. The send took 2.9 to 4.0 s against 2.0 to 2.7 s, and the signers' p99 was 49 to 55 ms against 55 to 80.
