@@ -12,7 +12,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope` | [power-cuts](power-cuts.md) |
 | Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator`, `TestPowerCutDuringAReturnDoubtsNoVoidedCreate`, `TestPowerCutBeforeATakeoverArrivesNeedsNoOperator` | [power-cuts](power-cuts.md) |
 | Z14 | open | `TestTrustedAnchorsNeedNoOperatorAfterPowerCuts` | [power-cuts](power-cuts.md) |
-| Z21 | open | `TestCommandsUseHTTPProxy` | Released docs have dead links. `HTTP_PROXY` and `OPTIONS /readyz` are fixed |
 | Z24 | open | | A stale clone of a node makes the original exit |
 | K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
 | K36b | open | | The rest of K36: a step in flight while another program fills two disks. [full-site](full-site.md#a-full-site-that-cannot-fence-itself) |
@@ -47,6 +46,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z16, Z17 | fixed | `TestRenewalOfSuppliedAPICertificate`, `TestRenewedCertificatesOutliveTheFirstAuthority` | [scopes-and-expiry](scopes-and-expiry.md) |
 | Z19 | fixed | `TestWaitForAFirstBootstrapNamesAReadOnlyMarker` | [read-only-first-start](bugs/read-only-first-start.md) |
 | Z20 | fixed | `TestLongFeedCursorPassesAProxyThatLimitsTheRequestLine`, `TestFeedTakesItsParametersFromAForm` | [feed-cursors](feed-cursors.md#cursors-longer-than-a-request-line-z20) |
+| Z21 | fixed | `TestCommandsUseHTTPProxy`, `TestReleaseArchiveRunsTheDemo`, `TestRepositoryHasNoDeadLink` | [manual](manual.md#links) |
 | Z23 | fixed | `TestCPUTimesUnderAQuotaCoverOnlyTheProcess` | [library-assumptions](bugs/library-assumptions.md); two of its five uses are kept on purpose |
 | Z22 | fixed | `TestHTTP2PauseBetweenWritesIsNoWriteTimeout` | The write deadline of an HTTP/2 stream also ran between writes; each write now clears it |
 | VT1 | fixed | `TestNoSiteCommitsStepWhileItsFileIsHeldBack` | [failed-segment-counts-as-progress](bugs/failed-segment-counts-as-progress.md) |

@@ -68,3 +68,10 @@ The test now allows the round trip plus one local hop, because its two means dif
 **The overlap with the local copies is restored.** An announcement starts the comparison only if the request has one file part, or none, and its last byte has arrived. No client can then finish a request after the comparison began.
 A request that had arrived whole before a pause can still get the time of its arrival. With hops of 6 ms, `expires_at` adds 18 ms at the home and 11 to 15 away; without them, 30.
 The test's bound is again the round trip plus 2 ms. It had no lower bound, so it also passed without any comparison; it has one now.
+
+## Comparisons in release 0.3
+
+Reads depend on no clock, so they stay current if a hypervisor pauses machines with all their clocks. Nodes compare their clocks every second, and add a pause that two other processes have measured.
+An action on a `sent` envelope with `expires_at`, and a request whose token expires within 1 h, first wait for such a comparison: one round trip to the nearest process outside the site. That takes up to 0.8 s if neither the witness nor most other clocks answer, and up to 3 s when a node has just been cut off. Set the clocks after a pause, because [limits](../docs/guarantees.md#known-limits) remain.
+Each read is confirmed by a second replica of its site.
+A list, and a read or rejection of an open envelope, also take one round trip between the sites.

@@ -119,3 +119,70 @@ connections are served in plain rotation, a heartbeat waits for one quantum of e
 time, only while the queue is under 100 ms, and connections whose last read emptied their socket go first. With nine streams
 filling 200 Mbit/s, files got 24.6 MB/s, the messages the other 0.4 MB/s, and a message's median delay was 99.7 ms.
 The queue has no lock because one loop owns it, which limits a capped proxy to one core.
+
+## Behavior and precision in release 0.3
+
+Each child gets `GOMAXPROCS` of twice its share of the cores, and at least 4, unless the environment sets it.
+If the nodes outnumber eight or more cores, each runs on a [block of about four](many-nodes-on-one-machine.md), with `SCHED_BATCH` and a timer slack of 1 ms.
+
+The proxy runs 10 nice levels above the children, so that busy nodes do not stall the simulated network. With `CAP_SYS_NICE`
+or a sufficient `RLIMIT_NICE` its threads run at nice -10. Otherwise the children run at nice +10, and yield to other programs too.
+
+Bytes that are in transit when their sender is killed still arrive. Bytes that a cut or hold has stalled are lost with their sender.
+
+### Slow nodes
+
+| Flag | Effect |
+| --- | --- |
+| `--delay 50ms` | Delays what the node sends and what it receives, so a round trip grows by twice this. Up to `1m`. A `slow` without flags sets `50ms`. |
+| `--bandwidth-mbit N` | Caps each direction, shared by the node's connections to both sites and the witness, with a queue of 100 ms. 0 is no cap. If the proxy of a large cluster has several processes, each applies the cap separately. |
+| `--cpu-share 0.2` | The process runs for this share of every period, from 0.01 to 1. A paused node stays paused, also after `heal`. |
+| `--cpu-period 500ms` | That period, from `100ms`, the default, to `1m`. |
+
+A second `slow` changes only the flags that it has. The settings outlast `kill` and `start`.
+
+Delay and cap apply to established connections, and reset none. The node's connections inside its site pass through the proxy until
+`heal`. To move them there and back, the supervisor suspends both ends, typically for tens of milliseconds. This needs no root, but
+it needs `pidfd_getfd`: Linux 5.6, and no seccomp profile or `ptrace_scope` that forbids it. A new connection inside the site is
+direct for about its first 10 ms.
+
+Clients' connections are slowed only approximately. Their cap is per connection. These can pass early: the first request of a connection,
+the rest of an upload that the node is already reading, and all but the last segment of an answer. An answer is delayed by at most about 200 ms.
+
+### The simulated network
+
+All traffic that leaves a site passes through a proxy inside `serafin dev`, which does not terminate TLS.
+
+With a cap, each direction is one FIFO router queue of 100 ms. Traffic to and from the witness shares the queues of the
+storage site at its other end. A full queue blocks senders and drops nothing. A small message waits for the queue, but
+not for the backlog that other connections have in front of it.
+
+The proxy does not simulate packet loss, congestion control or the round trip of the TCP handshake. A one-way cut leaves
+the other direction of an open connection working, whereas real TCP would soon stall it for lack of acknowledgements.
+
+### Precision and cost
+
+A byte's delay counts from when the kernel received it, and is never shorter than configured.
+
+Measured with `go test -run '^$' -bench . -benchtime 1x ./internal/dev/devcluster/linkproxy` on a 32-core AMD EPYC virtual
+machine, in one run at a 30 ms round trip. On a host that is short of CPU the p99 is several milliseconds.
+The extra delay is one way, beyond 15 ms, from the start of the sender's write until the receiver's socket has the bytes.
+
+| Load (200-byte messages) | Extra delay, p50 | Extra delay, p99 | CPU, cores |
+| --- | --- | --- | --- |
+| 100/s on 1 connection | 0.14 ms | 0.20 ms | 0.02 |
+| 2,000/s on 1,600 connections | 0.07 ms | 0.16 ms | 0.15 |
+| 9,000/s on 36 connections, as at 3,000 actions/s | 0.06 ms | 0.14 ms | 0.41 |
+| 20,000/s on 36 connections | 0.06 ms | 0.24 ms | 0.50 |
+| 50,000/s on 36 connections | 0.05 ms | 2.2 ms | 0.83 |
+| 100,000/s on 1,600 connections | 0.05 ms | 19 ms | 2.8 |
+| 2,000/s beside 1.5 GB/s of files | 0.06 ms | 0.65 ms | 1.4 |
+| 2,000/s beside 9 streams that fill a 200 Mbit/s cap | 99.5 ms | 100 ms | 0.14 |
+
+100,000 writes per second is close to the proxy's limit. It has up to four threads for files, and one for messages plus one per 24
+processes, up to four. With a cap, one thread forwards everything.
+
+The proxy holds two file descriptors per connection, and a node dials up to 12 connections to each other node. With 40 nodes per site that is
+about 7,300 descriptors when idle, and at most 80,000. If the maximum exceeds half of the hard limit (`ulimit -Hn`), the proxy runs as child processes named
+`serafin-link-proxy`, each within the limit. A capped link needs a single process. If that runs out of descriptors, `serafin dev` logs an error
+and `serafin check` stops with it.

@@ -117,3 +117,24 @@ gain in latency that the section above credits to it came from other changes. On
 73.5 / 140 and 71.0 / 128 ms against 74.7 / 125 and 83.1 / 174. It stays.
 
 Deferred writes gain nothing at 3,000 actions/s. At 12,000 they save 2 to 5% of the CPU and 2 to 6 ms of p50, in each of the three runs. They stay, narrowly.
+
+## What runs on the loop in release 0.3
+
+One event loop reads the sockets, runs the handlers and the Raft groups, and writes the replies, because waking a thread costs
+more than most messages. It also runs file lookups and reads while they [average under 120 µs](loop-wakeups.md).
+Slow or blocked work moves to other goroutines. Heartbeats, HTTP requests and written files over 32 KiB have their own.
+The loop also runs the [timers of requests](loop-timers.md). Another goroutine writes a small message itself instead of waking the loop.
+A node requests [transparent huge pages](huge-pages.md) for up to 256 MiB of its heap.
+
+A Raft leader sends an entry or the confirmation of a read only to the fastest followers that complete a quorum, and an entry to at least two.
+The others get their entries within 100 ms, or as soon as the quorum is 5 to 50 ms late.
+
+The node that receives a bulk send, a list, a feed read or the read of a large record paces its calls, so that signers do not queue behind them.
+Replicas cache 64 MiB of envelopes per node, and as much again of long envelopes without the content of their views.
+
+A start compares `commit.log` and `records/` with the inventory. It hashes the newest 64 MiB of tables; older blocks are verified when they are read.
+If an acknowledged write may be missing, both move to the quarantine, and the node rejoins with empty records and its old `files/`. A crash or a
+power loss never counts as damage. The [runbook](../docs/runbook.md#disk) lists the cases.
+
+During step 3 the API node announces the file to the other site's leader, and the signature to the home's (`store/coordinator/announcements.go`). Their lookups and their checks of the
+envelope's earlier files thus [overlap](serial-path.md) the transfer.

@@ -156,3 +156,19 @@ and was not built, because it shortens the stall that the store survives.
 The peer in turn held requests for envelopes that it lacks until 2 s after its verdict. Both now answer 503 as soon as no transition can help, and the client changes
 sites. For older envelopes the longest wait fell from 3.3 s, the end of that cut, to 1.18 to 1.37 s. The price: if such a cut ends within those seconds, a request that
 would have waited and succeeded is repeated. An envelope whose create was in flight at the cut, or whose next file was uploaded at the other site, still needs both sites.
+
+## Timeouts in release 0.3
+
+| Value | Setting | Where |
+| --- | --- | --- |
+| Lease from the peer, for creates | 700 ms, renewed every 250 ms or by a read | `internal/records/shard/lease.go` |
+| Lease of an unused shard, in clusters with over 64 shards | renewed every 500 ms; lapses once its node has been unused for 15 to 30 s, and the next create costs one more round trip | `internal/server/node` |
+| A site's verdict that its peer is gone | after 1 s of silence, or 2 s while the witness hears the peer, plus 0.1 to 0.3 s to probe all its nodes; the silence rises to at most 2.4 s while stalls of 150 ms or longer, of the node itself or a third of a site, take over 5% of the time, and for up to 18 s after that | `internal/cluster/liveness` |
+| The verdict on a congested link, where no node of the peer answers heartbeats promptly | the silence counts from the last reply of any of its nodes to any call, or from their last request within 5 s of that. At most 20 s, and no delay while one of them fails heartbeats | the same |
+| A site that receives heartbeats but can open no connection fails them, so that its peer sees a cut too | 3 s after its own verdict | the same |
+| A silent node of the own site is down | 150 ms after a heartbeat or a slow call; up to 550 ms after recent stalls. Heartbeats inside a site and their replies have 9,000 bytes, so a node that loses large frames is silent | the same |
+| A route to the other site that loses only large packets is silent | after a connection has stalled for 3 s, no frame of 9,000 bytes has passed in one direction for 5 s more, and a heartbeat of that size has had no progress for 3 s or no reply for 15 s. The route returns with the first such reply | the same |
+| Requests wait for a handoff or a confirmation | up to 2 s after the verdict or the election, then 503 at once. The wait for a handoff ends earlier once the takeover is complete, or if the witness is silent too | `internal/records/shard/failover.go` |
+| Detach from an empty, halted or unconfirmed peer group | after 1 s with requests waiting, else 5 s | the same |
+| `Resync` | when the whole backlog has been sent; the shards of a node share one paced window | the same |
+| Homes go back | when the returned site is attached and owes no files | the same |

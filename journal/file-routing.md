@@ -71,3 +71,57 @@ and includes its set-up. A node searches a tenant's first 16 signatures for appe
 - A process that moves fewer than four files, like most commands, never reads the table: that would take longer than it saves.
 
 Not built: acknowledging a third copy before its sync, which saves under 1 ms there, and sending the local copies before the crossing, which moves their wait to the gate.
+
+## Transfers in release 0.3
+
+### The seam between records and files
+
+| Rule | Enforced in |
+| --- | --- |
+| A home appends a step only when its site holds and has pinned the step's files. | `coordinator.pinFiles`, `shard.appendRequest` |
+| In a site of seven or more nodes, a new file must first be on two nodes besides the one that received it, or at the other site. So two dead nodes cannot block the gate. | `blob.Upload.commitToThreeHolders` |
+| A site commits a live entry of the peer only when it holds the files. There is no timeout. A file that neither site has is passed, and no receipt covers it. | `shard.checkGate`, `shard.fileChecks` |
+| A pin counts only copies whose bytes were written or checked within the last second. Others are replaced first. | `blob.LocalReplica.pinLocal` |
+| For a `sign`, `approve` or `seal` step, both sites read the bytes of all the envelope's files. Other steps read those that may be lost. | `shard.fileChecks`, `blob.SuspectFiles` |
+| A file over 1 MiB crosses before its step is appended, so it does not block a shard's log. The step of a smaller file, or of up to 4 MiB on a route that was just measured as fast, waits until the file is nearly across. | `coordinator.StageFile`, `shard.transferFilesBeforeAppend` |
+| While the peer owes files in a shard, a step first waits until the peer holds the files that its request names and those of its envelope's earlier steps. The peer's confirmation of an upload counts for at least 5 s (`shardhost.UploadRegistry`). An `expire` step has no receipt, so neither it nor its gate waits for owed files. | `shard.transferFilesBeforeAppend`, `shard.appendEntryFiles` |
+| Backlog entries and snapshots commit at once, and their files go on a durable owed list. | `shard.ingestEntry`, `shard.drainOwedFiles` |
+| A record is returned only after a live replica has checked each of its files. A missing file is fetched, or the answer is 503. | `blob.Resolver.Check` |
+| "No such file" needs a negative answer from both sites, and no reference in any shard. | `blob.Downloader.FindUnprovenFiles`, `coordinator.checkAbsentFile` |
+| `in_sync` needs a [comparison](../docs/files.md#comparison-between-the-sites) of each file group since two of its nodes last restarted or lost copies. | `blob.Coverage` |
+| An [audit](../docs/files.md#audit-of-references) checks all references against the live copies, also before a node that is down is removed. | `audit.Service` |
+
+A node's *partner* is the node with its number at the other site. In sites with the same layout it stores the same files, so an upload
+that [arrives at a replica](../docs/api.md#file-placement) is sent five times. Any other node lets a replica forward a request's files of 256 KiB to 1 MiB to that replica's partner, which makes six instead of seven.
+
+A read goes to the replica with the fewest outstanding bytes. From the 16th download of a file without a pause of a second, a node
+[caches](popular-files.md) its chunks for one second each, up to 32 MiB in all. Every download still checks that the file exists.
+
+### Transfers between the sites
+
+If the kernel uses BBR, a node restarts it before it sends a file on any idle connection, at most once a second. BBR would otherwise pace single files slowly.
+
+A call that carries file chunks, a page of a snapshot or a large express copy times out only if its connection receives nothing, or if later
+calls have overtaken it. Fetches, pushes and express copies outlive their request, and all requests on a node share them.
+
+| Transfer | In flight per node | After an interruption |
+| --- | --- | --- |
+| Seeding, and express copies over 16 KiB | 16 calls, each of 256 KiB plus at most one step. One call per shard, and per envelope as many as reach 16 KiB. | It continues after the last confirmed call. A seeding also does after a restart of the receiving group or a change of the sending leader. It starts over if that leader has restarted or joined since it began, or after 10 min without contact. |
+| Fetch for a request | 24 MiB of first chunks, and 24 further chunks per partner. The files over 1 MiB that records list go four at a time. | Complete files are kept. |
+| Upload over 1 MiB | Its first MiB, and 4 MiB more per partner | Once the body is stored, the transfer continues. A repeat asks every second whether the file has arrived, and then stops sending. |
+| Push for a step | What the link delivers in 250 ms, at least one chunk, shared fairly between tenants. At most 16 MiB of small files, and four files over 1 MiB. | The sender asks first, except for 256 KiB at a time. |
+| Step with over 8 KiB of JSON | What the link delivers in 250 ms, at least 1 MiB, shared fairly between tenants | It stays in the log, and counts as in flight for up to 10 s while the link is saturated. |
+| Forwarded read | One call per page of a record, for all readers at the site | The read starts again. |
+
+### Appended bytes
+
+From cluster version 5, a file that starts with an earlier file of its envelope, its *base*, crosses without that prefix. The receiving site
+reads the base from its own replicas, verifies the SHA-256 of the joined bytes, and stores the whole file. If the base is missing or
+damaged, or the hash is wrong, the whole file crosses. A base has at least 16 KiB and belongs to the same tenant.
+
+| | Candidates | Test | Crosses whole |
+| --- | --- | --- | --- |
+| Upload | The envelope's newest 16 files of up to 32 MiB. The crossing waits up to 50 ms for the local leader's list; the local copies do not. | The running SHA-256 at each candidate's size | An upload that [names no envelope](../docs/api.md#signed-documents); a file whose base the other site may be owed; a hedge, push or fetch |
+| Catch-up and rebuild | Among the 16 preceding files in the first 128 steps, the longest shorter one, with the same name if possible. A missing base is pulled first. | The CRC-32C of each chunk of the base | A file that only a comparison or a listing of files finds |
+
+After 16 consecutive files of a tenant without a base, a node tests only one in 64 until the next match. The [journal](appended-bytes.md) has the measurements.

@@ -110,3 +110,18 @@ A create at a1 then failed for the full 2 minutes of the test. In a second run a
 | --- | --- |
 | Pass the gate if no live node has the file, as for a lost file | During a site's power cut some nodes die first. The step would pass, and its envelope's `two_site` steps would be unreadable at the survivor, which today drops the step. |
 | Append only after the third copy | Every action would wait for the slowest of three disks. |
+
+## How a site grows, in release 0.3
+
+- Each site counts its own members, whether or not they run, except those that are being decommissioned.
+- A site that reaches seven nodes adds the replicas by itself, four at a time, while its nodes are up and have space. With three racks, a shard that is growing does not survive the loss of one of them. Nor does one that moves into a rack with two of its replicas, from the promotion of the new replica to the removal of the old one. The site makes such a move only if it has no other. `serafin node list` counts growing and moving shards.
+- A group loses a replica only if a decommission leaves fewer nodes than it has replicas.
+- With three racks, each holds at most two of five replicas. That needs three nodes outside the largest rack; otherwise `serafin status` reports `shared_rack`.
+- In a smaller site, two dead machines stop the shards that they share, at both sites. Start one, or [fence](../docs/runbook.md#fenced-site) their site.
+
+- A host is identified by the HOST with which its node joined. Names are not resolved, so spell each host one way.
+- A site needs a majority of its nodes, so keep each host and rack below half of them.
+- A write takes a substitute for a slow file replica only on a further host. A site with three hosts has no substitutes, so two dead nodes on different hosts
+  can stall writes at both sites for 30 s, until their site [fences itself](../docs/runbook.md#fenced-site).
+- `init` and `node add` refuse a host that is in two racks or both sites, or that runs the witness. Loopback addresses are exempt.
+- If all nodes of a site have the same loopback address, as in a local cluster, each counts as a host.

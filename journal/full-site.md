@@ -67,3 +67,35 @@ space fences itself at its next check, as designed. The test passed only while i
 in 16 of 28 runs, against 0 of 28 before. That change had no measured gain, and was reverted. The first guess, a wrong fence, was false.
 
 The test now requires the fence, then frees space at b, and requires the same `two_site` create.
+
+## Thresholds in release 0.3
+
+A node keeps a reserve of 1 GiB, or 5% of a file system under 20 GiB. It also keeps 256 inodes: with fewer than 512 free ones, it reports
+only the matching share of that reserve as free space, so check `df -i` too.
+
+| Free space is under | Effect |
+| --- | --- |
+| Nine eighths of the reserve | The node counts as *full*, and is [degraded](../docs/runbook.md#degraded-node). |
+| The reserve | The node stores no file. The other replicas store new files. |
+| Three quarters of it | The node refuses the steps that clients send to it. Reads and purges continue. |
+| Half of it | The compaction of files waits. The shards that the node still leads take no new step from either site. |
+| A quarter of it | The node's shard replicas fall behind, and catch up when there is space. A shard with two such replicas takes no write and cannot move. |
+| An eighth of it | A compaction of the records fails, logs an error, and is repeated after 10 s. |
+
+Cleanup deletes unreferenced files, but only while the sites are in sync.
+
+Once full disks leave any file group without two writable nodes, or any shard without two such replicas, the full site
+fences itself, the other site takes over, and answers are `single_site`. One full node suffices, together with a dead node or a replaced disk. About 10 s after it has space again, or the dead node
+has returned, the site resumes by itself.
+
+| Condition | New files that the full site cannot store |
+| --- | --- |
+| All nodes of the full site run, and all but one at the other site have twice their reserve free | Wait as in a failover |
+| A node of the full site is down, or the other site has less space but no full disk | Are refused for about 10 s |
+| The other site has less space and a full disk, lacks any of its records or files, or cannot reach the witness | Are refused until that changes or there is space. The site does not fence itself. |
+
+The refusal is 503 `disk_full`, and at the other site it names the full nodes. Only in the first 3 s after a node has filled does a request wait for the fence instead.
+Reads, purges, steps without new files, and files whose group has two nodes with space continue at both sites, as `two_site`. While one node of a site is full and
+a second is full or down, each step with files takes one more round trip at the other site.
+
+If another program fills two disks at once, a step that is in flight can lack the space for its file. Its shard then confirms no step of the other site until the fence, or until there is space.

@@ -62,3 +62,14 @@ With the history check `holds`, 80 random fault schedules in virtual time, three
 - A policy keeps 256 released entries. A merge with a copy from before a dropped release makes that hold active again.
 - A `DELETE` without `Serafin-Holds-Revision` that is delayed before it reaches a node cannot be told from a new one.
 - Nothing completes an interrupted `tenant set` by itself. That would need periodic traffic, for a command whose failure the operator sees.
+
+## Acknowledgements in release 0.3
+
+| Change | Appended by | Acknowledged once |
+| --- | --- | --- |
+| Of an envelope | The attached home, unless it has ordered a purge | T has confirmed it, and S has appended no `Detach` or `Takeover` since. Otherwise S starts again. |
+| Of a tenant | The attached site that received the command, in each shard | The same, and S has mirrored T's log as it was at that confirmation |
+| From a merge or a restore | Either site | It is final. |
+
+So nothing is shown that is not at both sites, and a site answers a read by itself once its own changes are confirmed.
+A former home with a change of its own forwards the read, because the new home may have ordered a purge before that change arrived.

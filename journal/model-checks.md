@@ -67,3 +67,71 @@ The two forks were not found in 12,000 walks, so their traces were written by ha
 
 Two cases remain. If every record of a withdrawal is lost, the old disks equal those of a site that kept and acknowledged the create, so it is restored and reported as a duplicate.
 A damaged replica is merged after the intact ones, whose steps fill its gaps. If it alone has an acknowledged private step, a deposed leader's step could precede it, which was [fixed later](bugs/damaged-replica-merged-last.md).
+
+## Invariants in release 0.3
+
+`internal/verify/model` holds three bounded models of one shard. They are evidence, not proofs. Change a model together with the rule that it describes.
+
+```sh
+go test ./internal/verify/model/...                                     # the bounds of CI
+go test ./internal/verify/model/sites -full -timeout 1h                 # larger bounds, up to 8 GB
+go test ./internal/verify/model/recovery -run Hold -walks 100000 -seed 2
+go test ./internal/verify/model/replicas -v -run Mutation/vote-ignores-floor   # prints a counterexample
+```
+
+A *mutation* weakens one rule, and its test fails unless a search finds a violation that the unchanged model lacks. Each package lists its mutations
+in `mutations.go`. Counterexamples that take long to find are replayed from `testdata/`; `-update` records them again.
+
+### `sites`: the cross-site protocol
+
+Each site is one durable state machine. Every message that was ever sent stays deliverable, a site can detach at any time, and the
+witness can call either site gone at any time. The witness restarts on a current, old or empty disk, and a site can lose its group.
+The search is exhaustive, with random walks at larger bounds.
+
+1. An entry that was final at either site is never voided or skipped.
+2. No envelope has two different final steps with one version.
+3. A `two_site` entry is at both sites.
+4. Reads, rejections and writes of one envelope are linearizable.
+5. Once messages flow, both sites attach with equal envelopes and homes, also without the witness.
+6. If an attached, fully mirrored site vanishes, its peer can take over.
+7. A site that hears its peer, but is not heard, goes on under a grant.
+8. No envelope has two final steps with one key, and no site creates an envelope whose key it holds.
+9. While no site detaches, one create key makes exactly one envelope.
+10. A site that reaches neither its peer nor the witness can acknowledge each of its creates. Denials are only simulated, and a `Detach` that keeps no create is in the model `recovery`.
+
+It assumes that `serafin witness confirm-disk` is run only for the current disk. It omits Raft, deposed leaders, clocks, files and forwarding,
+which `internal/verify/simulation` covers.
+
+### `recovery`: old and empty disks
+
+Random walks run the real rules of `internal/records/crosssite` and `merge.DecideChain` under a model of the leader, the seeder and the quarantine. Up to three times, a site restarts
+on current, old or empty disks, or quarantines an old, damaged or deposed replica. The node of a quarantined replica can stop, and an operator can declare a site destroyed.
+Two scenarios give the sites different numbers of voters. One has anchor files, and two damage each current disk that they quarantine, one of them also its Raft term. A step counts for as long as a copy of it exists.
+
+1. The steps that clients see of one envelope form one chain.
+2. No read or 404 omits a step that a client has seen.
+3. Once all disks are back and `serafin site recover` has run, both sites attach, and no hold or quarantined replica is left.
+4. Both sites then have every step that a client has seen, in equal chains or in a fork that is open at both.
+5. No envelope forks after one fault of a site that destroys no step.
+6. No merge then restores a voided create beside another envelope with its key.
+7. The loss of a step is reported. Without anchor files, creates and private steps are exempt.
+8. A declaration leaves nothing that blocks a takeover.
+9. No client sees a create whose key its origin has left to the peer, unless disks or a group are lost afterwards. One scenario has a `Detach` that keeps no create.
+10. In the scenario that restores one site's machines without a trace, no envelope that a site knows goes backwards before a loss is reported, or the restored site makes a doubtful takeover. If the copy is from the cut in which the site is restored, no forgotten envelope counts as absent either.
+
+Invariants 1 and 2 exclude the steps of a disk that the shard or an operator has given up, and everything after `site recover` on old disks.
+Invariant 4 includes them. Invariants 5 and 6 end when an operator gives up state.
+
+The model assumes a current witness, that a declared site's group never runs again, and that disk counters clear an old disk only if the witness is their sole observer, or the machines were restored whole from a copy with a grant or private envelopes;
+the mutation `counters-miss-a-rollback` shows what follows otherwise. It omits purges, files, express copies, repeated requests, delayed messages, halts, the skipping of shared log prefixes,
+the resolution of forks, and all damage but a lost deletion of a create.
+
+### `replicas`: one Raft group
+
+Two to five voters restart on current or old disks, and may go on without a missing voter. An anchor file may prove a current disk. Some scenarios start with learners, and promote them. The search is exhaustive for three replicas, with random walks at larger bounds and for more replicas.
+
+1. A term has one leader, and logs with equal terms at an index are equal up to it.
+2. A committed entry is lost only together with a new restart epoch, which makes the shard check its state.
+3. A committed entry is overwritten only after a copy is in quarantine, except that a deposed leader can overwrite a copy outside its quorum.
+
+It assumes that the wall clock orders restart epochs. It omits other membership changes, snapshots, and requests that are delayed across a restart.

@@ -64,3 +64,51 @@ any pause, each hourly round would take the disk from live writes. `BenchmarkCom
 | 400 KiB | 44, 43, 43 | 43, 137, 167 | 9.5, 11.1, 11.6 | 41.5, 5.2, 3.9 |
 
 In the run with 43 MiB/s, other programs had raised the p99 to 41 ms before the compaction began.
+
+## Crash rules in release 0.3
+
+### Writing
+
+A batch of up to 64 KiB becomes durable through the node's [write-ahead log](../docs/architecture.md#inside-a-node), and a larger one
+with one `fdatasync`. It is acknowledged only if the pack is still at its path afterwards. The disk must not
+damage the existing bytes of a sector that it is rewriting when power fails. A log pack is sealed, and never written again, when it is
+full, after a write error and at a restart.
+
+The index is checkpointed after at most 256 MiB of log or 65,536 changes, and every 10 minutes. Uploads are refused while less than 1 GiB is free
+(5% on a file system under 20 GiB); deletes and reads continue. A failed sync stops all writes.
+
+### Recovery
+
+A start replays the log from the last checkpoint, or all of it if the index is lost, damaged or another store's. After a damaged range, replay resumes
+at the next valid header. The range is logged as corruption if a later record shows that it had been durable, and otherwise as a torn
+tail. If it had been durable, and always in a rebuild, its bytes are kept: as a damaged copy if the header is valid, and otherwise in `damaged/`.
+Damage to a delete record can bring its file back in a rebuild. Index damage found while running stops the store, and the next
+start rebuilds it.
+
+Every read checks both checksums. A copy that fails, or whose pack is missing, is marked in the index and leaves the summaries, so that repair
+replaces it. Until then its pack is neither removed nor compacted, and reads try it again. A pack with sectors that the replay could not read is
+kept and scanned again too. [The scrub](../docs/files.md#scrub) reads the files that no request does.
+
+If the active pack is deleted or replaced, the store copies it back from the open file within 500 ms.
+
+### Compaction
+
+Deleting a streamed file removes its pack. [cleanup.md](../docs/files.md#compaction) says when a log pack is compacted. The steps are:
+
+1. Seal the pack if it is the active one.
+2. Append its needed records to the log again, in batches of 1 MiB. The writer of the log decides for each, so a concurrent delete wins.
+3. Stop if the index still refers to the pack. The scrub then marks the unreadable files.
+4. Checkpoint the index, and remove the pack. A read that finds the pack gone looks the file up again.
+
+| Record | Needed while |
+| --- | --- |
+| File, commit of a streamed file | The index refers to it. The copy has the latest upload time and origin |
+| Renewal | It has the latest upload time of a held file |
+| Delete | The deleted copy's pack exists. The copy is of kind 6, so it cannot delete a later upload |
+| Cleanup candidate | It is after the cleanup cursor |
+
+A pack that may hold a valid copy which no delete names, after a failed write or an interrupted compaction, is compacted before all
+others. A rebuild therefore revives no deleted file, unless a damaged copy has kept that pack on disk.
+
+A pack has 1/80 of a file system under 20 GiB, and a directory has 4,096 packs. If `restore-watermark` is damaged, all copies count as restored.
+After a forced rebuild, a node counts as having lost its files until it has compared them with the other site.

@@ -34,3 +34,26 @@ Replica choice, hedging and the shared base were not measured alone.
 
 With the heap limit of a 2 GiB machine, 6,000 clients requested 20 MiB files and read nothing (shared machine, one run). 199 were admitted and the rest got 429. The node peaked at 0.6 GB.
 Meanwhile a 400 KB download took 6 ms for the same tenant and 4 ms for another, whose 20 MiB took 34 ms.
+
+## The rules for reads in release 0.3
+
+A rejection (404, 409, 422) is a read. After the request has arrived, a follower confirms the shard's leader. That answers from its own state, once the steps that it found are
+final, if one of these holds:
+
+- The envelope is terminal.
+- The envelope is private, or homed here while S holds a grant.
+- The id is unknown, its origin is S, and S's watermark is 0. Otherwise T may have [restored](../docs/recovery.md#merging) it, and only T's lease suffices.
+- T has answered a probe that followed the request with a *lease*. T issues leases only while attached, and S uses one only if `closed` equals T's detach number.
+  After a cold start S must also have mirrored T's log as it was at the first lease.
+- S is the home, and T has confirmed since the request arrived that S lacks no `Takeover`. A forwarded request carries that confirmation, and T confirms its own leader before it answers.
+
+Otherwise S forwards the request to the home. Concurrent reads share a probe, and a shard has at most four in flight.
+
+A list, a feed page and the search for an unknown file begin with a *survey*: one call per node, which returns its leaders' answers and the Raft term of each of its replicas.
+The caller accepts an answer if a majority of that leader's voters has its term, and calls the other shards one by one. For a list it also carries all probes to T in one message, and T surveys its nodes.
+
+A *session read* needs only the follower's confirmation, if S has the requested version. It returns the longest final prefix that includes that version. A purge is final only at both sites,
+so no session read follows it with a record.
+
+The feed's cursor `now` needs T's lease or the declaration that T is destroyed, and waits until the steps that it skips are final.
+Under a grant, a cursor passes a purge that T has not confirmed, records its position, and delivers it after the confirmation.

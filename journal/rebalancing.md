@@ -130,3 +130,34 @@ Any graceful stop could do this, also to a file that exists.
 
 **Fix.** "Unknown" counts as a failed attempt, so up to three partners are asked. That also covers a partner that is cut off from its
 own site. The timed retry is gone. `TestStoppingPartnerIsBypassed` fails without the fix.
+
+## Removing and replacing nodes in release 0.3
+
+- The command refuses to leave a site fewer than three nodes.
+- It refuses to remove the last node of a rack or host if replicas would then be spread over fewer of them, unless `--allow-rack-loss` is given.
+- The site continues if the command is interrupted. Repeat it to follow the progress, or add `--cancel` to keep the node. A restart or the loss of the site map's majority cancels it, because the map may then be an old copy.
+- A running node stays until its quarantined replicas are merged, which may need the other site.
+- A node that is down is removed once it has been down for `replace_after` and no shard is recovering. A shard that waits for the node needs it back, or `serafin site recover`. An unfinished merge is reported as [possible loss](../docs/runbook.md#lost-steps).
+- A node that is down also needs a clean [audit](../docs/files.md#audit-of-references) that began after its failure: both sites are in sync, with no lost file and no unacknowledged [loss](../docs/runbook.md#lost-steps), and other nodes of its site hold each referenced file twice.
+- If it [may have the only copy of an upload](../docs/deployment.md#machines-that-fail), it must first have been down for `--file-grace-period`. So it must if it failed before it had handed off the files of a returned disk, or if the leader of the site map has restarted since its failure. That leader counts the time from its own start at the earliest.
+- `--confirm-data-loss` ends these two waits, unless the node returns first. Run it for each lost node. A file that was given up shows in `files_lost` once a request or an audit misses it.
+
+`safe-to-stop` succeeds only if, without the node, a majority of the site's members runs, every shard and the site map keep a quorum of current replicas, and
+every file group keeps two current copies. Unless the node itself is [full](../docs/runbook.md#full-disk), each of these groups must also keep a quorum of nodes with space.
+The node must have no unmerged [quarantine](../docs/runbook.md#quarantine), and no files of a returned disk that are still to be copied.
+What the site cannot confirm counts against it. The answer reserves nothing,
+so only one node per site may stop at a time.
+
+A site moves up to 4 shard replicas and about 256 of its 1,024 file groups at a time. A node copies from up to four
+groups at once, within its [background budget](../docs/files.md#background-budget).
+The old copies are deleted after the three new replicas are complete. File cleanup skips moving groups, and a round ends
+when the placement changes.
+
+A file is acknowledged with two copies. So a node that stays away may have the last one if a second node of the file group is away too, or has
+restarted or lost a copy since. The group then gets three copies on other nodes, but is listed as moving. That ends when the absent nodes return, when their files are
+given up, or with a clean audit once they have been down for the grace period.
+
+- Let each process write to its configuration directory. Otherwise a process that loses its data disk knows only the nodes
+  of `topology.json` until another node calls it. If all of those have lost their disks too, they can start a new site
+  without the nodes that were added later.
+- A node's failure domains and the witness's address cannot be changed by a command. To move a node to another rack, or to another node's host, decommission it and add it again.

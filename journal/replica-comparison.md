@@ -38,3 +38,17 @@ A change to the bytes that a command writes must now wait for a cluster version,
 `test/recovery/programs_test.go` runs one node with a lower limit, and with a rule that adds 1 µs to each view. With the peer site down, the second
 first lost acknowledged steps: the merge verified the leader's replica by building each step again, got another hash, and took it for damage. It now hashes
 each step as it is stored. While the peer site is down, a shard that has lost both followers answers 503.
+
+## Echoes and predictions in release 0.3
+
+While S is detached, no answer, log entry, express copy or snapshot leaves its leader until a majority of the group has echoed the [hash of the leader's state](../docs/formats.md#format-versions).
+The rejection of a request that was already proposed always waits for that. Each Raft vote carries the voter's last echoed hash, and a candidate whose own differs stops before it serves.
+
+While S is attached, its leader puts a *prediction* beside each request in the Raft entry: a hash of the step's inputs, such as the envelope's last hash, and 8 bytes of the step's hash.
+A replica with equal inputs that rejects the request or builds another step stops. If the inputs have changed since the proposal, the prediction is ignored.
+Later shipments wait for a majority's echo after a request that did not become its predicted step, after any other new log entry, and after a change of leader. Predictions need cluster version 5.
+
+Each connection announces the cluster version ahead of the messages that depend on it. Each shard commits it, with its limits, through its Raft log.
+Any change to the bytes that a command writes needs a new version in `clusterversion`: a leader sends a running hash of its writes with every append
+and heartbeat, and a follower whose own hash differs [stops](../docs/runbook.md#diverged-replica). A leader sends its last hash before it transfers the leadership.
+A leader also [waits for that comparison](../docs/protocol.md#when-a-step-is-final) while it is detached, and after a command whose result it did not predict.

@@ -79,3 +79,56 @@ The simulation found the first three, and a test on real processes the last.
 On many machines the history checker then found one request with two envelopes in 19 of 378 seeds: whenever the peer had received the original, as after a one-way
 cut, a pause, or in the last 15 ms. An origin cannot know that, and the peer may have taken the original over. So accepting the create, signing it in isolation, and
 making one envelope cannot all hold. A duplicate is a wrong result and a 503 only a wait, so the create is acknowledged, and its envelope waits like an older one.
+
+## All rules for creates in release 0.3
+
+S and T are the two groups of a shard, as in the [record protocol](../docs/protocol.md).
+
+When T ingests `Takeover(p)`, it voids its own steps after `p`, none of which was acknowledged, and detaches.
+[Creates](../docs/protocol.md#creates) and [doubtful takeovers](../docs/recovery.md#cold-starts) are exceptions.
+If T learns of a `Takeover` that is behind a backlog of S, it detaches at once, keeps no unconfirmed create, and forwards the requests for its older envelopes.
+T's confirmations carry its watermark. Once T has ingested the `Detach`, S commits a *partial grant*: the kept creates
+above that watermark become private, except up to the last whose envelope has a step that the `Takeover` will void.
+
+An id is its origin and a digest of the tenant and the idempotency key. A repeat looks its key up by the first 12 of the digest's 16 bytes.
+The next 2 are the origin's *id epoch*, which is new after a cold start or a seeding. The last 2 are a check value over the cluster, the tenant,
+the rest of the id and the origin's *id generation*. An unknown id with a valid check value answers 503 `envelope_missing` instead of 404, as does
+1 in 32,768 random ids. `site acknowledge-loss` and `declare-destroyed` raise the generation. Ids from cluster version 1 have no check value.
+
+Only the origin decides whether an unconfirmed create stays. It decides once, and its confirmations carry the result.
+
+| First event at the origin | Result |
+| --- | --- |
+| It appends a `Detach` by itself while a request for a create waits, and neither after a cold start nor for a known `Takeover` | Kept. T applies the create even while it skips the entries around it. |
+| It ingests a `Takeover` that precedes the create | Voided, like any step. |
+| T is replaced before such a `Takeover` arrives, and has since sent an express copy with the same key. | Voided. |
+| It is site b, and ingests an attached create of site a with the same key | Withdrawn. The request gets the receipt of a's envelope. |
+| It ingests a create with the same key that T appended while detached, or before a `Detach`. This needs no cold start of the origin since its own create, and no [doubt](../docs/recovery.md#cold-starts) at T. | Withdrawn. The request gets the receipt of T's envelope. |
+
+Before S keeps creates because T is gone, it asks the witness, unless its mirror is open or the witness is silent. A takeover above its `closed` counts as a known `Takeover`,
+and the waiting creates get 503. After an error, or 1 s without an answer, S keeps them.
+
+T's mirror waits at a create that its own `Takeover` or create can void, until a confirmation shows the result. That takes at most
+one round trip while both sites are attached. A later `Takeover` by the origin shows that it can no longer withdraw the create. A kept create is not private: T may have taken it over, so its reads and actions need T or the witness.
+While S is fenced, and for 3 s afterwards, it neither detaches from a T that seems gone nor creates without T.
+
+### Denials
+
+Under an unexpired lease of T, S appends a create at once, and T's confirmation decides on it.
+While detached or without such a lease, S asks T for a key before it creates. T answers with the envelope, or commits a *denial*, which bars the key at T until T's next `Takeover`.
+S uses that answer only until its own next `Detach` or `Takeover`. If T is absent, S does not ask.
+
+A key is *in doubt* at S if S has denied it, or if the request [says](../docs/api.md#repeating-a-create-at-the-other-site) that T may have it, in which case S denies it too.
+
+| State of T | A key in doubt |
+| --- | --- |
+| Answers | Site a creates it once site b has denied it. Site b forwards it to site a. |
+| Taken over since any denial, not [doubtfully](../docs/recovery.md#cold-starts), and has not returned since. Or declared destroyed | S creates it. |
+| Otherwise absent | 503 `key_in_doubt` |
+
+If a cut drops the reply with site b's denial, both sites have denied the key, so both answer 503.
+
+T has *returned* once S has accepted a report of its group. S commits that.
+
+T also denies a key that it holds only as a create which it has not kept, and which a pending `Takeover` of S will void. That `Takeover` must not be doubtful,
+and T must have no grant and not be recovering. T forwards its own repeats of that create to S. While T may hold such creates, site b asks T for a key in doubt before it denies it.

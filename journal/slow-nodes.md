@@ -89,3 +89,49 @@ No healthy run lasted 30 minutes, and none was on separate machines.
   With five replicas, two slow machines at one site cost nothing.
 - In virtual time, single creates took 63 ms up to a second after the handover. I blamed late replies of the old leader for overwriting the cached one, and that change gained nothing. A trace shows empty shipments:
   after a change of leader, a sender asks for the peer's position once, which costs a round trip.
+
+## Thresholds in release 0.3
+
+### Degraded nodes
+
+A *degraded* node runs, but no action waits for it. It leads no group, is no partner of the other site, is read and written after the
+substitutes, and fails `/readyz`. It still votes, repairs its copies and serves the requests that reach it. Quorums and durability do not change.
+The backlog of files also [avoids a replica whose last write was late](background-back-pressure.md), even if it is not degraded.
+
+A node is degraded while it cannot reach the other site, the witness, or all or at least three nodes of its own site, although nodes that it asks can,
+and while its [disk is full](../docs/runbook.md#full-disk) or takes over 2 s for a synced write. In the last case it also announces itself as down, because it may be unable to transfer its leaderships.
+It is also degraded while it is [slow](../docs/architecture.md#slow-nodes). At most half of a site is degraded.
+If slow disks and stopped nodes together leave most of a site down for 4 s, its nodes refuse requests and fall silent for the other site and the witness.
+
+A node stays degraded for at least 2 s, which doubles with each relapse up to a minute. Both sites learn it. Where only a route between two nodes is lost,
+a follower relays shard calls, and files take another partner or a substitute. A node without the other site lets a neighbor send its files.
+
+### Slow nodes
+
+A node whose calls, timers or synced writes take twice as long as usual asks for an examination. Four neighbors then each probe it and five control nodes
+for 0.7 s; for the disk, it and five neighbors each time a synced write. A healthy site sends no probes.
+Nor does a neighbor whose own calls to the median of five or more nodes take half as long or longer, or that has found its machine's CPUs 90% busy in the last 2 s.
+
+| Reason | Probe | Slow if, in every round, it exceeds three times the controls' median plus |
+| --- | --- | --- |
+| `slow_response` | A ping | 8 ms |
+| `slow_transfer` | 192 KiB there and back | 8 ms |
+| `slow_sync` | A synced write of 4 KiB | 20 ms |
+
+For the first two, two observers must agree. An overloaded site has no such node: an observer finds none if its controls need over 20 ms or its machine's CPUs are 90% busy, and a node that uses
+1.5 times the CPU time of every observer is exempt. At most a third of a site, rounded up, is degraded for slowness.
+The node stays so for at least 10 s, which doubles with each relapse up to 5 minutes, and until it is within twice the median. This needs cluster version 5 and two other healthy nodes.
+
+A shard stays slow while a majority of its replicas is. A node that is slow only toward the other site is not found.
+
+### Late transfers
+
+Files avoid a slow node without a verdict. A transfer is late at 1.5 times the median of its kind and size, and at least 15 ms above it.
+
+| Late transfer | Hedge | Later transfers |
+| --- | --- | --- |
+| A file of up to 1 MiB, to the other site | Another node that has it sends it to its own partner. | Use the two nodes after the partner, for up to 1 s. |
+| A local copy of such a file | A substitute gets a copy. | Avoid the replica for up to 1 s, if it took over 100 ms and at most a third of the site is that late. |
+| A read | Another replica is read. | |
+
+Hedges are limited to 5% of the recent bytes of their kind. The [journal](hedges.md) has the measurements.

@@ -40,3 +40,25 @@ were 18 to 33 s throughout, and too short at first: the real rate fell from abou
 | `/healthz` refused | The startup server stopped at the admission, before the node had fetched keys and time. | It runs until the API takes the port. Starting it without its delay of 1.5 s failed `TestTokenRevocationAndRotation`: it judged tokens before the node had fetched revocations. It now fetches them during the delay. A third server, which verifies no token, answers `/healthz` before the storage opens. All three share one socket. The cost: a starting node answers 503 instead of refusing connections. |
 | `SerafinShardsWithoutLeader` after a replacement | The rule sums over scraped nodes, and the new node is no target yet. | It needs a complete scrape; another alert reports an incomplete one. |
 | A refresh cleared the selection | The page replaced the whole report. | It replaces only the nodes that differ. |
+
+## Readiness and the status in release 0.3
+
+`/readyz` answers 503 while the site is draining or fenced, the node is [degraded](../docs/runbook.md#degraded-node), is being decommissioned or finds most of its
+site down or not admitted, or one of its replicas is [unverified](../docs/recovery.md#restarted-replicas), empty, halted, unconfirmed or being merged.
+A draining site answers 200 while the other site has no ready node, or is lost to both this site and the witness.
+After a start or a fence `/readyz` also answers 503 for up to about 5 s, until the site has learned which envelopes the other site has taken over. Requests are served meanwhile, but may wait for that.
+
+The command asks the first node that answers. If that node cannot reach the other site, the command also asks that site
+directly, so it tells a cut link or a fenced site from a dead one. `--url` asks only the given nodes. The token comes from
+`--token`, `--token-file`, `$SERAFIN_OPERATOR_TOKEN` or the cluster file. The exit status is 0 whenever a node answered; a script should
+test `.findings` of `--json`.
+
+A node that awaits admission to its site has the state `not_admitted`, with the reason. It serves `/healthz` from its start, and the status and the page after 1.5 s.
+It serves no metrics. Until it has fetched the [key changes](../docs/keys.md) that it may have missed, the status also gets 503, which names the nodes to start.
+It answers 503 to `/readyz` and to tenants. The findings `node_not_admitted` and `disks_missing` name the nodes
+concerned; see [Missing disks](../docs/runbook.md#missing-disks).
+
+The page at `/status` shows the view of the node that serves it, and updates every 2 s. It loads nothing from elsewhere,
+and keeps the token only in the tab's memory. While it is paused, or has had no update for 6 s, it greys the figures and says so.
+If its node stops answering, it links to the other nodes. It works behind a proxy, also under a path prefix.
+A browser must trust `ca.pem`, unless the API has [your own certificate](../docs/deployment.md).

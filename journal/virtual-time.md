@@ -93,3 +93,55 @@ Two further mutations were not detected, and are not in the script:
 of up to 150. They hold no cluster slot and run at low priority. Each took 2 to 20 s on the loaded machine; the long cut took 5 s, where the process test slept for 35 s. The gain of the whole suite was not measured.
 Kept as processes are the tests with a pause, a bandwidth cap, a real disk or the CLI, and at least one for
 a dead machine, a dead site, a cut, a lost witness, a catch-up and a rebuild.
+
+## Helpers and schedules in release 0.3
+
+| To | Use |
+| --- | --- |
+| Send recorded requests | `s.CreateEnvelope`, `s.SendOnce`, `s.WaitForSuccess`, `s.StartLoad` |
+| Use the Go client | `s.NewClient`, `s.NewSiteClient`, `s.GetOperator` |
+| Run an operator's procedure | Package `cli/admin` with `s.GetOperator()`, or `clusterclient.NewAdminClient(s.File, ...)` |
+| Send raw HTTP | `http.Transport{DialContext: s.File.DialContext}` |
+| Read or damage a disk | `s.Virtual.AccessDisks` |
+| Check the history | `s.FinishScenario`, `s.AuditSite`, `s.CheckHistory` |
+
+A failed test prints the end of `cluster.log`. Each line has the time of the history, and a label such as `a1#2` for the second run of a1. Goroutine
+schedules, jitter and lost blocks are random, so use `-count` to repeat a failure.
+
+A test that hangs fails with its stacks: after 2 s if the clock has stopped, after a minute of CPU time if a loop spins, or after an hour of virtual time.
+
+
+### Random fault schedules
+
+`TestRandomFaultSchedules` runs the workload of `serafin check` on 3 to 5 nodes per site, through three rounds of overlapping faults. Both sites must return to
+`in_sync` without an operator after each round, and the witness must be able to grant. The audit and all history checks follow. A seed fixes the faults and their durations, but not the interleaving.
+
+| Round | Faults |
+| --- | --- |
+| Routine | One machine per site is killed, stopped, wiped, rolled back, unmounted, slow, without power or without some routes. The witness may fail, and the link may be delayed. |
+| Site outage | A site is killed or loses power, and its machines return together or one by one. A machine of the other site may fail. |
+| Link outage | Routes between the sites and the witness are cut, in one or both directions, or files are held. A machine may fail. |
+| Rebuild | All disks of a site are wiped. |
+
+```sh
+SERAFIN_TEST_SEEDS=1-1000 SERAFIN_TEST_LOG_DIR=$PWD/bin/logs go test -timeout 0 ./test/virtual -run TestRandomFaultSchedules
+scripts/check-mutations
+```
+
+With `SERAFIN_TEST_LARGE_SITES=1` a site has seven nodes, of which a routine round fails two.
+`TestHoldsRacePurgesUnderRandomFaults` adds legal holds to the workload, by default for seeds 4 and 5.
+The default is seeds 1 to 4. A schedule takes about 10 s of one core and up to 1 GB, or 70 s and 3 GB with `-race`.
+`scripts/check-mutations` removes one safety rule at a time, and fails unless a schedule detects that.
+
+### Stages
+
+`scripts/test` runs three groups of [stages](../scripts/stages.sh) in turn, and prints each stage's duration. `.ci/run` adds the linter, `go vet`, the release
+archive and the installation of missing tools to the first group.
+
+| Group | Stages, which run at once | Race detector |
+| --- | --- | --- |
+| No real timeouts | `models`; `programs`, `race-build` and `unit-build`, which compile for the later groups; `virtual`, which continues beside those at the lowest priority | The random fault schedules |
+| Unit tests | `unit`; `components`, the four packages whose tests run many sites in one process | `unit` |
+| Process tests | `processes`, with one cluster per two cores | No |
+
+The virtual-time tests of `test/faults` belong to `processes`. To run a package of `components` with `-race`, add `-parallel 2`.

@@ -87,3 +87,13 @@ Each node now drops its state when its connection to the witness ends. A witness
 Twelve weakened rules were applied to `ledger.go`, one at a time: the model's eight witness mutations (two of them in two
 forms), setting instead of raising on the second answer, and one bound for all nodes. Each failed a named unit test. Ten also failed the
 seeded simulation, which checks that a takeover excludes every grant of the peer under restarts, wipes and rollbacks.
+
+## Answers in release 0.3
+
+A takeover *bars* the peer's detach numbers up to the taker's `closed` plus 1, since the peer ingests it before its next `Resync`. A [doubtful](../docs/recovery.md#cold-starts) one bars all.
+
+So a site that may have acknowledged steps which the other lacks is never taken over. Each takeover needs a new answer, which holds until `closed` changes or the
+site answers the witness's query. After every start, the witness asks the sites for their detach numbers, and for the takeovers that the peer may not have ingested. It grants nothing until both have answered, or an operator has [confirmed its disk](../docs/runbook.md#witness).
+A group that is empty or may be an old copy does not answer.
+
+The witness may not know a grant that T gave. Recovery therefore counts T's open mirror as an open grant of S.

@@ -1,6 +1,6 @@
 // Package crosssite holds the rules by which two sites agree on one shard: when an entry is final,
 // which site is an envelope's home, and how homes move. It performs no I/O and reads no clock.
-// docs/protocol.md states the same rules in prose.
+// docs/protocol.md explains these rules.
 package crosssite
 
 import "cmp"

@@ -6,7 +6,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 )
 
-// This file distinguishes the id of a lost envelope from one that was never issued. docs/protocol.md states the rules.
+// This file distinguishes the id of a lost envelope from one that was never issued. journal/simultaneous-creates.md states the rules.
 
 // validGenerationCount includes the generation after the stored one, because the origin's latest raise may be lost with its envelopes.
 const validGenerationCount = 2

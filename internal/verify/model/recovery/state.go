@@ -1,6 +1,6 @@
 // Package recovery is a model of one shard whose groups restart on old or empty disks. It runs the real rules of
 // package crosssite under a model of the shard's leader, its quarantine and its merge. Each test of mutation
-// removes or weakens one rule. docs/model.md lists the invariants.
+// removes or weakens one rule. journal/model-checks.md lists the invariants.
 package recovery
 
 import (

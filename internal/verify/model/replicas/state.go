@@ -1,5 +1,5 @@
 // Package replicas is an explicit-state model of one Raft group whose two to five voters restart on current or old disks.
-// Each mutation removes or weakens one rule of package multiraft. docs/model.md lists the invariants.
+// Each mutation removes or weakens one rule of package multiraft. journal/model-checks.md lists the invariants.
 package replicas
 
 import "slices"

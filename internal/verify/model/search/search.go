@@ -1,4 +1,4 @@
-// Package search explores the states of a model, exhaustively or by random walks. docs/model.md describes the models.
+// Package search explores the states of a model, exhaustively or by random walks. journal/model-checks.md describes the models.
 package search
 
 import (

@@ -1,5 +1,5 @@
 // Package sites is an explicit-state model of the cross-site protocol of one shard, with disks that are current or
-// lost. Each test of m.mutation removes or weakens one rule. docs/model.md lists the invariants.
+// lost. Each test of m.mutation removes or weakens one rule. journal/model-checks.md lists the invariants.
 package sites
 
 type actionKind uint8
