@@ -17,12 +17,14 @@ const (
 )
 
 // ErrIncompleteList ends an iteration in which a page was not complete.
-var ErrIncompleteList = errors.New("the list may lack envelopes, because the answering site is not in sync with the other site")
+var ErrIncompleteList = errors.New("the list may lack envelopes, because the answering site is not in sync with the other site, has a forked envelope, or is still indexing parties after an upgrade")
 
 // ListQuery selects envelopes. The zero value selects all. At most one of PendingEmail, BulkSendID and
 // ExternalID may be set.
 type ListQuery struct {
 	Status EnvelopeStatus
+	// PartyEmail selects the envelopes in which this address is or was a party. ASCII letter case is ignored.
+	PartyEmail string
 	// PendingEmail selects a signer's inbox: the envelopes in which a party with this address can act now.
 	// ASCII letter case is ignored.
 	PendingEmail string
@@ -65,7 +67,7 @@ func (c *Client) ListEnvelopes(ctx context.Context, query ListQuery) (ListPage, 
 	encoded := encodeQuery(map[string]string{
 		"status": string(query.Status), "pending_email": query.PendingEmail, "bulk_send_id": query.BulkSendID, "external_id": query.ExternalID,
 		"created_from": formatOptionalTime(query.CreatedFrom), "created_before": formatOptionalTime(query.CreatedBefore),
-		"limit": formatOptionalInteger(query.Limit), "cursor": query.Cursor,
+		"party_email": query.PartyEmail, "limit": formatOptionalInteger(query.Limit), "cursor": query.Cursor,
 	})
 	return sendForJSON[ListPage](ctx, c, &call{method: http.MethodGet, path: envelopesPath, query: encoded})
 }

@@ -37,6 +37,7 @@ func newListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List envelopes, newest first", Args: requireArguments(0, 0), ValidArgsFunction: cobra.NoFileCompletions}
 	flags := command.Flags()
 	flags.StringVar((*string)(&query.Status), "status", "", "only envelopes with this status")
+	flags.StringVar(&query.PartyEmail, "party-email", "", "only envelopes in which this address is or was a party")
 	flags.StringVar(&query.PendingEmail, "pending-email", "", "only envelopes in which a party with this address can act now")
 	flags.StringVar(&query.BulkSendID, "bulk-send-id", "", "only envelopes of this bulk send")
 	flags.StringVar(&query.ExternalID, "external-id", "", "only envelopes with this external id")

@@ -18,6 +18,8 @@ func TestLists(t *testing.T) {
 	f := startFixture(t, testcluster.Options{})
 	f.runAtHomeAndAway(t, "InboxFollowsTheTurn", f.testInbox)
 	f.runAtHomeAndAway(t, "StatusAndTime", f.testStatusAndTime)
+	f.runAtHomeAndAway(t, "PartyEmail", f.testPartyEmail)
+	t.Run("PartyEmailInBulkSends", f.testPartyEmailInBulkSends)
 	t.Run("Paging", f.testPaging)
 	t.Run("LargeTitles", f.testLargeTitles)
 	t.Run("BadInput", f.testBadListQueries)
@@ -122,7 +124,7 @@ func (f *fixture) testBadListQueries(t *testing.T) {
 	require.NoError(t, err)
 	for query, expectedDetail := range map[string]string{
 		"status=draft": "status", "status=sent&status=voided": "status occurs 2 times", "limit=0": "limit", "limit=1001": "limit",
-		"email=x": `"email" is unknown`, "pending_email=": "pending_email is empty", "pending_email=x&external_id=y": "exclude each other",
+		"email=x": `"email" is unknown`, "party_email=": "party_email is empty", "pending_email=": "pending_email is empty", "pending_email=x&external_id=y": "exclude each other",
 		"bulk_send_id=17": "bulk_send_id", "created_from=2030-01-01": "created_from", "created_before=2030-01-01T00:00:00+01:00": "%2B",
 		"cursor=now": "cursor", "cursor=" + page.NextCursor[1:]: "cursor", "external_id=x&cursor=" + page.NextCursor: "cursor", "status=%zz": "malformed",
 	} {

@@ -121,6 +121,7 @@ func (f *upgradeFixture) requireCompleteUpgrade() {
 	f.waitForCurrentVersion()
 	f.ViewEnvelope("b", f.CreateEnvelope("a"))
 	f.requireRecovery()
+	f.requireCompletePartyIndex()
 	f.waitForStatusText("Healthy")
 }
 

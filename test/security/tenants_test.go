@@ -84,7 +84,7 @@ func TestAnswersDoNotDependOnAnotherTenant(t *testing.T) {
 	ownID := observers[0].requireMember(t, newCreate("own", "own file"), http.StatusCreated, "envelope_id")
 	probes := []request{
 		newGet("/v1/envelopes"), newGet("/v1/envelopes?pending_email=" + partyEmail), newGet("/v1/envelopes?external_id=" + externalID),
-		newGet("/v1/envelopes?status=completed"), newGet("/v1/envelopes?limit=1"), newGet("/v1/events"), newGet("/v1/events?limit=1"),
+		newGet("/v1/envelopes?party_email=" + partyEmail), newGet("/v1/envelopes?status=completed"), newGet("/v1/envelopes?limit=1"), newGet("/v1/events"), newGet("/v1/events?limit=1"),
 		newGet("/v1/events?wait_seconds=1&cursor=" + observers[0].requireMember(t, newGet("/v1/events"), http.StatusOK, "cursor")),
 	}
 	for _, content := range contents {

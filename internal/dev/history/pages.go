@@ -46,7 +46,7 @@ type Item struct {
 func (r *Recorder) ListEnvelopes(ctx context.Context, target Target, passID string, query client.ListQuery) *Operation {
 	path := "/v1/envelopes?" + encodeQuery(map[string]string{
 		"status": string(query.Status), "pending_email": query.PendingEmail, "bulk_send_id": query.BulkSendID, "external_id": query.ExternalID,
-		"limit": strconv.Itoa(query.Limit), "cursor": query.Cursor,
+		"party_email": query.PartyEmail, "limit": strconv.Itoa(query.Limit), "cursor": query.Cursor,
 	})
 	page := &Page{PassID: passID, Filter: query}
 	page.Filter.Cursor = ""

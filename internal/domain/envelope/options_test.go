@@ -59,12 +59,15 @@ func TestReassignmentLeavesCopiesOfTheStateUnchanged(t *testing.T) {
 	require.Equal(t, []Term{{}, oldTerm}, before.AppendTerms(nil))
 	require.Equal(t, []Term{{}, NewEmailTerm("deputy@example.com")}, e.AppendTerms(nil))
 	require.True(t, e.MayHaveMatched(oldTerm))
+	require.Empty(t, before.AppendPartyTerms(nil))
+	require.Equal(t, []Term{GetPartyTerm(oldTerm)}, e.AppendPartyTerms(nil))
 }
 
 // Stored index keys contain these digests. If this test fails, change the code, not the constants.
 func TestTermsAreStable(t *testing.T) {
 	for expected, term := range map[string]Term{
 		"ee4c9e4ab579cc9a66e3af609cd49c33": NewEmailTerm("A@É"), "23d233aab4ad266ce2b39b6c2e2b6c6b": NewExternalIDTerm("Id"), "4944fb8513494c8d029679e19efd49c6": NewBulkSendTerm([]byte("Id")),
+		"ee4c9e4ab579cc9a66e3af609cd49c32": GetPartyTerm(NewEmailTerm("A@É")),
 	} {
 		require.Equal(t, expected, hex.EncodeToString(term[:]))
 	}

@@ -42,7 +42,8 @@ type routing struct {
 	// their lowest order.
 	unfinishedCount int
 	currentOrder    uint32
-	hasReassignment bool
+	// formerAddresses has one element per reassignment.
+	formerAddresses *formerAddress
 }
 
 func newRouting(parties []*Party) routing {
@@ -70,7 +71,7 @@ func (r *routing) applyAction(request *Request) bool {
 	case index < 0:
 		return false
 	case request.Type == StepType_STEP_TYPE_REASSIGN:
-		r.parties, r.hasReassignment = slices.Clone(r.parties), true
+		r.parties, r.formerAddresses = slices.Clone(r.parties), &formerAddress{r.parties[index].emailTerm, r.formerAddresses}
 		r.parties[index].emailTerm = getEmailTerm(request.Email)
 	case request.Type == StepType_STEP_TYPE_DECLINE:
 		r.declined.addIndex(index)

@@ -59,7 +59,7 @@ func (s *State) AppendTerms(terms []Term) []Term {
 
 // MayHaveMatched returns false only if no version of the envelope has matched term.
 func (s *State) MayHaveMatched(term Term) bool {
-	isFound := term == Term{} || s.routing.hasReassignment
+	isFound := term == Term{} || s.routing.formerAddresses != nil
 	for _, fixed := range s.fixedTerms {
 		isFound = isFound || fixed == term
 	}

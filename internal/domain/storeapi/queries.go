@@ -14,6 +14,8 @@ const CursorNow = "now"
 type ListQuery struct {
 	// Term is zero for all envelopes.
 	Term envelope.Term
+	// PartyEmailTerm, unless zero, is the envelope.NewEmailTerm of an address that a party must have or have had.
+	PartyEmailTerm envelope.Term
 	// Status is nil for all statuses.
 	Status *envelope.Status
 	// CreatedFrom is inclusive and CreatedBefore exclusive. nil sets no bound.

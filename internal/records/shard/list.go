@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
@@ -39,16 +38,15 @@ func (p ListPosition) getEnvelopeKey(tenant ids.Tenant) ids.EnvelopeKey {
 	return joinEnvelopeKey(tenant, p[8:])
 }
 
-// listedStatuses ends with the statuses that envelopes leave. The rows of the others then bound the scan
-// of those ranges, which hold many deleted rows.
-var listedStatuses = []envelope.Status{
-	envelope.Status_STATUS_COMPLETED, envelope.Status_STATUS_DECLINED, envelope.Status_STATUS_VOIDED, envelope.Status_STATUS_EXPIRED,
-	envelope.Status_STATUS_AWAITING_SEAL, envelope.Status_STATUS_SENT,
-}
-
 func (q *ListQuery) isValid() bool {
 	return len(q.GetTenant()) == len(ids.Tenant{}) && len(q.Term) == len(envelope.Term{}) && q.Limit >= 1 && q.Limit <= MaxPageLength &&
-		len(q.AfterPosition) == ListPositionLength && len(q.BeforePosition) == ListPositionLength
+		len(q.AfterPosition) == ListPositionLength && len(q.BeforePosition) == ListPositionLength &&
+		(len(q.PartyEmailTerm) == 0 || len(q.PartyEmailTerm) == len(envelope.Term{}))
+}
+
+// mayHaveMatched returns false only if no version of the envelope has matched the terms of q.
+func (q *ListQuery) mayHaveMatched(state *envelope.State) bool {
+	return state.MayHaveMatched(envelope.Term(q.Term)) && (len(q.PartyEmailTerm) == 0 || state.MayHaveMatched(envelope.Term(q.PartyEmailTerm)))
 }
 
 // evaluateList answers with a complete page under the peer's lease. Without one, the peer may have
@@ -83,9 +81,10 @@ func (e *operationEvaluator) isFreshWithoutLease(o *operation, source *history) 
 
 // readListPage leaves out the envelopes that isShown refuses, and reports whether there were any.
 func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*history) bool) (page *ListPage, hasOmission bool) {
-	positions, isTruncated := scanListRows(e.machine.storage, query)
+	positions, lastPosition := scanListRows(e.machine.storage, query)
 	// A forked envelope may belong on any page of its tenant, by the branch that is not its chain.
-	page, reader := &ListPage{IsIncomplete: e.machine.hasForkWithPrefix(query.Tenant)}, pageReader{histories: e.machine.histories}
+	isIncomplete := e.machine.hasForkWithPrefix(query.Tenant) || len(query.PartyEmailTerm) != 0 && !e.machine.header.IsBackfillComplete
+	page, reader := &ListPage{LastPosition: lastPosition, IsIncomplete: isIncomplete}, pageReader{histories: e.machine.histories}
 	defer e.pages.recordPage(ids.Tenant(query.Tenant), &reader, e.environment.GetTime)
 	summarySize := 0
 	for index := range positions {
@@ -101,37 +100,12 @@ func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*histor
 		default:
 			hasOmission = true
 		}
-		if isLast := index == len(positions)-1; isLast && isTruncated || !isLast && reader.isExhausted() {
+		if index < len(positions)-1 && reader.isExhausted() {
 			page.LastPosition = positions[index][:]
 			break
 		}
 	}
 	return page, hasOmission
-}
-
-// scanListRows returns the first query.Limit positions, and whether there are more.
-func scanListRows(storage Reader, query *ListQuery) (positions []ListPosition, isTruncated bool) {
-	statuses, before, limit := listedStatuses, query.BeforePosition, int(query.Limit)
-	if query.Status != nil {
-		statuses = []envelope.Status{*query.Status}
-	}
-	for _, status := range statuses {
-		prefix := appendListPrefix(nil, ids.Tenant(query.Tenant), envelope.Term(query.Term), status)
-		start, end := slices.Concat(prefix, query.AfterPosition, []byte{0}), slices.Concat(prefix, before)
-		if bytes.Compare(start, end) >= 0 {
-			break
-		}
-		rowCount := 0
-		storage.Scan(start, end, func(key, _ []byte) bool {
-			positions, rowCount = append(positions, ListPosition(key[len(prefix):])), rowCount+1
-			return rowCount <= limit
-		})
-		slices.SortFunc(positions, func(a, b ListPosition) int { return bytes.Compare(a[:], b[:]) })
-		if len(positions) > limit {
-			before, positions, isTruncated = bytes.Clone(positions[limit][:]), positions[:limit], true
-		}
-	}
-	return positions, isTruncated
 }
 
 // findLastTentativeStep returns the log position of the last tentative step on which page may depend,
@@ -156,7 +130,7 @@ func (e *operationEvaluator) findLastTentativeStep(query *ListQuery, page *ListP
 		}
 		state := &e.machine.histories.getCompactHistory(joinEnvelopeKey(tenant, event.Row.EnvelopeSuffix)).state
 		listed := newListPosition(state.GetCreateTime(), event.Row.EnvelopeSuffix)
-		if bytes.Compare(listed[:], query.AfterPosition) > 0 && bytes.Compare(listed[:], end) <= 0 && state.MayHaveMatched(envelope.Term(query.Term)) {
+		if bytes.Compare(listed[:], query.AfterPosition) > 0 && bytes.Compare(listed[:], end) <= 0 && query.mayHaveMatched(state) {
 			position = event.Position
 		}
 	}

@@ -62,7 +62,7 @@ func TestMergedPurgeOfHeldEnvelopeOnlyForks(t *testing.T) {
 }
 
 func TestUsageBackfillCountsEachEnvelopeOnceDespiteWrites(t *testing.T) {
-	const oldCount, fileSize = 3 * maxUsageBackfillRows, 400 << 10
+	const oldCount, fileSize = 3 * maxBackfillRows, 400 << 10
 	m := newMemoryMachine(ids.SiteA)
 	m.header.ClusterVersion = uint32(clusterversion.FinalRules)
 	for number := range oldCount {
@@ -74,8 +74,8 @@ func TestUsageBackfillCountsEachEnvelopeOnceDespiteWrites(t *testing.T) {
 	require.Zero(t, readTotal())
 	m.commitCommand(&Command{ClusterVersion: uint32(clusterversion.ExtendedRules)})
 	expected := custody.Total{EnvelopeCount: oldCount, FileBytes: (oldCount*3 + 1) * fileSize}
-	for round := 0; !m.header.IsUsageComplete; round++ {
-		m.commitCommand(&Command{BackfillsUsage: true})
+	for round := 0; !m.header.IsBackfillComplete; round++ {
+		m.commitCommand(&Command{AdvancesBackfill: true})
 		for number := 10 * round; number < 10*round+10; number++ {
 			create := newLifecycleAppend(oldCount+number, 0)
 			create.Request.Files = newLifecycleAppend(oldCount, 0).Request.Files

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"encoding/binary"
 	"slices"
@@ -25,21 +26,31 @@ func joinEnvelopeKey(tenant ids.Tenant, suffix []byte) (key ids.EnvelopeKey) {
 
 // indexEntries describes the list rows and the expiry row of an envelope.
 type indexEntries struct {
-	terms                  []envelope.Term
+	// terms and partyTerms are sorted and distinct.
+	terms, partyTerms      []envelope.Term
 	status                 envelope.Status
 	createTime, expiryTime int64
 	birthPosition          uint64
 }
 
-func (e *indexEntries) hasRow(term envelope.Term, status envelope.Status) bool {
-	return e.status == status && slices.Contains(e.terms, term)
+func compareTerms(a, b envelope.Term) int { return bytes.Compare(a[:], b[:]) }
+
+func sortDistinctTerms(terms []envelope.Term) []envelope.Term {
+	slices.SortFunc(terms, compareTerms)
+	return slices.Compact(terms)
+}
+
+func containsTerm(sortedTerms []envelope.Term, term envelope.Term) bool {
+	_, isFound := slices.BinarySearchFunc(sortedTerms, term, compareTerms)
+	return isFound
 }
 
 // loadEntries gives an envelope no entries once it has a purge.
 func (e *indexEntries) loadEntries(source *history) {
-	*e = indexEntries{terms: e.terms[:0]}
+	*e = indexEntries{terms: e.terms[:0], partyTerms: e.partyTerms[:0]}
 	if state := &source.state; !source.isPurgeOrdered() {
-		e.terms, e.status, e.birthPosition = state.AppendTerms(e.terms), state.GetStatus(), source.getBirth().Position
+		e.terms, e.partyTerms = sortDistinctTerms(state.AppendTerms(e.terms)), sortDistinctTerms(state.AppendPartyTerms(e.partyTerms))
+		e.status, e.birthPosition = state.GetStatus(), source.getBirth().Position
 		e.createTime, e.expiryTime = state.GetCreateTime(), state.GetExpiryTime()
 	}
 }
@@ -110,15 +121,9 @@ func appendFeedKey(key []byte, tenant ids.Tenant, site ids.Site, position uint64
 func (m *machine) updateIndexes(target *history) {
 	b := &m.buffers
 	b.after.loadEntries(target)
-	for _, term := range b.before.terms {
-		if !b.after.hasRow(term, b.before.status) {
-			m.batch.Delete(b.makeListKey(target.key, term, &b.before))
-		}
-	}
-	for index, term := range b.after.terms {
-		if !b.before.hasRow(term, b.after.status) && !slices.Contains(b.after.terms[:index], term) {
-			m.batch.Insert(b.makeListKey(target.key, term, &b.after), nil)
-		}
+	m.replaceListRows(target.key, b.before.terms, b.after.terms)
+	if m.isBackfilled(target.key) {
+		m.replaceListRows(target.key, b.before.partyTerms, b.after.partyTerms)
 	}
 	switch expiryTime := b.after.expiryTime; expiryTime {
 	case b.before.expiryTime:
@@ -129,6 +134,30 @@ func (m *machine) updateIndexes(target *history) {
 		m.batch.Set(b.makeExpiryKey(target.key, expiryTime), b.value)
 		if m.outcome.earliestExpiryTime == 0 || expiryTime < m.outcome.earliestExpiryTime {
 			m.outcome.earliestExpiryTime = expiryTime
+		}
+	}
+}
+
+// replaceListRows takes terms of m.buffers.before and of m.buffers.after.
+func (m *machine) replaceListRows(key ids.EnvelopeKey, oldTerms, newTerms []envelope.Term) {
+	b := &m.buffers
+	hasNewStatus := b.before.status != b.after.status
+	for _, term := range oldTerms {
+		if hasNewStatus || !containsTerm(newTerms, term) {
+			m.batch.Delete(b.makeListKey(key, term, &b.before))
+		}
+	}
+	if hasNewStatus {
+		oldTerms = nil
+	}
+	m.insertListRows(key, newTerms, oldTerms)
+}
+
+// insertListRows takes terms of m.buffers.after, and omits those in storedTerms.
+func (m *machine) insertListRows(key ids.EnvelopeKey, terms, storedTerms []envelope.Term) {
+	for _, term := range terms {
+		if !containsTerm(storedTerms, term) {
+			m.batch.Insert(m.buffers.makeListKey(key, term, &m.buffers.after), nil)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
@@ -13,13 +12,8 @@ import (
 
 // This file maintains each tenant's envelope count and file ranks. They cover the chains of all envelopes that are not purged.
 
-const (
-	// maxCachedCounts bounds machine.envelopeCounts between commands.
-	maxCachedCounts = 1024
-	// One command of the backfill reads steps up to either limit.
-	maxUsageBackfillRows = 128
-	maxUsageBackfillSize = 256 << 10
-)
+// maxCachedCounts bounds machine.envelopeCounts between commands.
+const maxCachedCounts = 1024
 
 func makeEnvelopeCountKey(tenant ids.Tenant) []byte {
 	return append([]byte{prefixEnvelopeCount}, tenant[:]...)
@@ -70,7 +64,7 @@ func (m *machine) removeFileUsage(key ids.EnvelopeKey, file ids.FileInfo) {
 
 // changeEnvelopeCount ignores an envelope that the backfill has yet to count.
 func (m *machine) changeEnvelopeCount(key ids.EnvelopeKey, difference int64) {
-	if !m.header.IsUsageComplete && bytes.Compare(m.buffers.makeStepKey(key, 1), m.header.UsageCursor) >= 0 {
+	if !m.isBackfilled(key) {
 		return
 	}
 	tenant := key.GetTenant()
@@ -94,30 +88,5 @@ func (m *machine) changeEnvelopeCount(key ids.EnvelopeKey, difference int64) {
 func (m *machine) trimEnvelopeCounts() {
 	if len(m.envelopeCounts) > maxCachedCounts {
 		m.envelopeCounts = nil
-	}
-}
-
-// backfillUsage adds the next steps, which may be from before cluster version 5.
-func (m *machine) backfillUsage() {
-	if m.header.IsUsageComplete {
-		return
-	}
-	start, end := getPrefixRange(prefixStep)
-	if len(m.header.UsageCursor) > 0 {
-		start = m.header.UsageCursor
-	}
-	var rows []*KeyValue
-	size := 0
-	m.header.UsageCursor, m.header.IsUsageComplete = nil, true
-	m.storage.Scan(start, end, func(key, value []byte) bool {
-		if len(rows) == maxUsageBackfillRows || size >= maxUsageBackfillSize {
-			m.header.UsageCursor, m.header.IsUsageComplete = bytes.Clone(key), false
-			return false
-		}
-		rows, size = append(rows, &KeyValue{Key: bytes.Clone(key), Value: bytes.Clone(value)}), size+len(value)
-		return true
-	})
-	for _, row := range rows {
-		m.addUsage(ids.EnvelopeKey(row.Key[1:]), mustDecodeRow[StoredStep](row.Value))
 	}
 }

@@ -5,9 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"time"
 
-	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/custody"
 )
@@ -17,8 +15,6 @@ const (
 	MaxTenantPageLength = 64
 	// MaxSampleSize is the limit for the file ranks of a TenantPage.
 	MaxSampleSize = 4096
-	// usageBackfillInterval separates the commands of the backfill.
-	usageBackfillInterval = 50 * time.Millisecond
 )
 
 // isValid is false for nil.
@@ -34,7 +30,7 @@ func (e *operationEvaluator) evaluateTenantQuery(o *operation) {
 		return
 	}
 	m, query := e.machine, o.TenantQuery
-	page := &TenantPage{IsUsagePartial: !m.header.IsUsageComplete}
+	page := &TenantPage{IsUsagePartial: !m.header.IsBackfillComplete}
 	var tenants []ids.Tenant
 	if query.IsPage {
 		tenants, page.HasMore = m.listTenants(query.Tenant)
@@ -88,19 +84,4 @@ func (m *machine) readUsage(tenant ids.Tenant, sampleSize int) *custody.Usage {
 		needsSeek = skippedCount == maxSkippedReferences
 	}
 	return usage
-}
-
-// usageBackfill proposes the commands of machine.backfillUsage, one at a time.
-type usageBackfill struct {
-	isProposed bool
-	nextTime   time.Time
-}
-
-func (b *usageBackfill) proposeNext(l *leadership) {
-	m := l.machine
-	if m.header.IsUsageComplete || b.isProposed || !m.isVersionActive(clusterversion.ExtendedRules) || m.options.lacksSpace() || !l.isDue(b.nextTime) {
-		return
-	}
-	b.isProposed = true
-	l.proposer.proposeCommand(&Command{BackfillsUsage: true}, func(*outcome) { b.isProposed, b.nextTime = false, l.now.Add(usageBackfillInterval) })
 }

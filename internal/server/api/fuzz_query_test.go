@@ -12,7 +12,7 @@ import (
 
 func FuzzParseQueriesAndHeaders(f *testing.F) {
 	for _, seed := range []string{
-		"status=sent&pending_email=A%40b.c&limit=5&created_from=2030-01-01T00:00:00%2B01:00", "bulk_send_id=00112233445566778899aabbccddeeff",
+		"status=sent&pending_email=A%40b.c&limit=5&created_from=2030-01-01T00:00:00%2B01:00", "party_email=a%2Bb%40c&bulk_send_id=00112233445566778899aabbccddeeff",
 		"cursor=now&wait_seconds=60", "consistency=session&min_version=4294967296", `a=",", return="\x";b`, "key-\xff", `{"mode":"fenced"}`,
 	} {
 		f.Add(seed)

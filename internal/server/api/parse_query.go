@@ -100,10 +100,13 @@ func (p *queryParser) readTerm() envelope.Term {
 
 // parseListQuery parses the query of GET /v1/envelopes.
 func parseListQuery(rawQuery string) (storeapi.ListQuery, error) {
-	p := newQueryParser(rawQuery, "status", "pending_email", "bulk_send_id", "external_id", "created_from", "created_before", "limit", "cursor")
+	p := newQueryParser(rawQuery, "status", "party_email", "pending_email", "bulk_send_id", "external_id", "created_from", "created_before", "limit", "cursor")
 	query := storeapi.ListQuery{
 		Term: p.readTerm(), CreatedFrom: p.readTime("created_from"), CreatedBefore: p.readTime("created_before"),
 		Limit: p.readInteger("limit", defaultListLimit, 1, maxPageLimit), Cursor: p.values.Get("cursor"),
+	}
+	if email := p.values.Get("party_email"); email != "" {
+		query.PartyEmailTerm = envelope.NewEmailTerm(email)
 	}
 	if name := p.values.Get("status"); name != "" {
 		status, ok := envelope.ParseStatus(name)

@@ -35,6 +35,11 @@ func (h *Host) CanSurvey() bool {
 	return h.options.Transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules)
 }
 
+// HasPartyIndex reports whether all shards evaluate shard.ListQuery.PartyEmailTerm.
+func (h *Host) HasPartyIndex() bool {
+	return h.options.Transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules)
+}
+
 // SurveyShards passes calls to shard.Replica.HandleSurveyCall at this site. calls and the result are indexed by shard,
 // and both may have nil elements. It needs CanSurvey.
 func (h *Host) SurveyShards(ctx context.Context, calls []*shard.Call) []*shard.Reply {

@@ -15,7 +15,7 @@ import (
 
 var tenant = ids.NewTenant("simulation")
 
-var parties = []*envelope.Party{{Id: "first", Order: 1}, {Id: "second", Order: 2}}
+var parties = []*envelope.Party{{Id: "first", Email: "1@x", Order: 1}, {Id: "second", Email: "2@x", Order: 2}}
 
 // One in bulkRowInterval creates is a row of a bulk send.
 const bulkRowInterval = 3

@@ -117,6 +117,8 @@ var legalHistories = []historyCase{
 		completeEnvelope(b)
 		b.listEnvelopes(client.ListQuery{PendingEmail: testEmail})
 		b.listEnvelopes(client.ListQuery{ExternalID: create.Request.ID}, 3)
+		b.listEnvelopes(client.ListQuery{PartyEmail: testEmail}, 3)
+		b.listEnvelopes(client.ListQuery{PartyEmail: "other@example.com", ExternalID: create.Request.ID})
 		b.listEnvelopes(client.ListQuery{}).Page.IsComplete = false
 		b.purgeEnvelope()
 		b.listEnvelopes(client.ListQuery{})

@@ -11,6 +11,13 @@ import (
 // listKey is a tenant with the one filter of a list that never changes for an envelope, or with none.
 type listKey struct{ tenant, externalID, bulkSendID, email string }
 
+func getListKey(tenant string, filter client.ListQuery) listKey {
+	if key := (listKey{tenant, filter.ExternalID, filter.BulkSendID, filter.PendingEmail}); key != (listKey{tenant: tenant}) {
+		return key
+	}
+	return listKey{tenant: tenant, email: filter.PartyEmail}
+}
+
 // checkLists judges what lists contain and omit. checkNoGoingBackwards judges the freshness of their items.
 func checkLists(x *index, report reportFunc) {
 	candidates := map[listKey][]*envelope{}
@@ -34,7 +41,7 @@ func checkLists(x *index, report reportFunc) {
 			continue
 		}
 		filter, whole := first.Page.Filter, history.Interval{Start: first.Start, End: last.End}
-		for _, e := range candidates[listKey{first.Tenant, filter.ExternalID, filter.BulkSendID, filter.PendingEmail}] {
+		for _, e := range candidates[getListKey(first.Tenant, filter)] {
 			if !listedIDs[e.id] && !x.mayShowLostStep(e, first) && x.matchesFilterThroughout(e, filter, whole) {
 				report("the complete list %+v that began with %s lacks envelope %s", filter, first, e.id)
 			}
@@ -65,11 +72,18 @@ func (e *envelope) getBulkSendID() string {
 	return ""
 }
 
-// listKeys returns the lists that the envelope may belong to. Of the inboxes, it has only the first party's.
+// listKeys returns the lists that the envelope may belong to. Of the addresses, it has the first party's and those of reassignments.
 func (e *envelope) listKeys() []listKey {
 	keys := []listKey{{tenant: e.tenant}, {tenant: e.tenant, externalID: e.create.ID}, {tenant: e.tenant, email: e.create.Parties[0].Email}}
 	if id := e.getBulkSendID(); id != "" {
 		keys = append(keys, listKey{tenant: e.tenant, bulkSendID: id})
+	}
+	if len(e.states) > 0 {
+		for _, step := range e.states[len(e.states)-1].steps {
+			if step.Email != "" {
+				keys = append(keys, listKey{tenant: e.tenant, email: step.Email})
+			}
+		}
 	}
 	return keys
 }
@@ -80,15 +94,23 @@ func (e *envelope) mayMatchFilter(filter client.ListQuery, item history.Item) bo
 	isOtherBulk := filter.BulkSendID != "" && (e.create.RowNumber == 0 || bulkSendID != "" && bulkSendID != filter.BulkSendID)
 	isOtherID := filter.ExternalID != "" && filter.ExternalID != e.create.ID
 	isOtherStatus := filter.Status != "" && filter.Status != item.Status
-	return !isOtherBulk && !isOtherID && !isOtherStatus && (item.Version >= len(e.states) || e.states[item.Version].matchesFilter(filter))
+	return !isOtherBulk && !isOtherID && !isOtherStatus && (item.Version >= len(e.states) || e.matchesFilter(item.Version, filter))
 }
 
 // matchesFilter judges the filters that depend on the version.
-func (s state) matchesFilter(filter client.ListQuery) bool {
+func (e *envelope) matchesFilter(version int, filter client.ListQuery) bool {
+	s := e.states[version]
+	if filter.PartyEmail != "" && !slices.ContainsFunc(e.states[:version+1], func(past state) bool { return hasEmail(past.parties, filter.PartyEmail) }) {
+		return false
+	}
 	isInInbox := func(party client.Party) bool {
 		return strings.EqualFold(party.Email, filter.PendingEmail) && s.isPending(party)
 	}
 	return (filter.Status == "" || filter.Status == s.status) && (filter.PendingEmail == "" || slices.ContainsFunc(s.parties, isInInbox))
+}
+
+func hasEmail(parties []client.Party, email string) bool {
+	return slices.ContainsFunc(parties, func(party client.Party) bool { return strings.EqualFold(party.Email, email) })
 }
 
 // matchesFilterThroughout reports whether the envelope existed, and matched at every version that it can have had during interval.
@@ -97,13 +119,13 @@ func (x *index) matchesFilterThroughout(e *envelope, filter client.ListQuery, in
 	switch {
 	case firstVersion == 0 || e.purgeStart <= interval.End:
 		return false
-	case filter.Status == "" && filter.PendingEmail == "":
+	case filter.Status == "" && filter.PendingEmail == "" && (filter.PartyEmail == "" || hasEmail(e.create.Parties, filter.PartyEmail)):
 		return true
 	case !e.isComplete || firstVersion >= len(e.states):
 		return false
 	}
 	for version := firstVersion; version < len(e.states) && (version == firstVersion || x.getStepStart(e, version) <= interval.End); version++ {
-		if !e.states[version].matchesFilter(filter) {
+		if !e.matchesFilter(version, filter) {
 			return false
 		}
 	}

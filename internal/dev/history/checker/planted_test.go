@@ -385,6 +385,14 @@ var plantedBugs = map[string][]historyCase{
 			b.listEnvelopes(client.ListQuery{PendingEmail: testEmail}, 2)
 			b.auditEnvelope()
 		}},
+		{"missing from a party's list after the signature", func(b *builder, _ *operation) {
+			b.signEnvelope("p1")
+			b.listEnvelopes(client.ListQuery{PartyEmail: testEmail})
+		}},
+		{"in the list of another party", func(b *builder, _ *operation) {
+			b.listEnvelopes(client.ListQuery{PartyEmail: "other@example.com"}, 1)
+			b.auditEnvelope()
+		}},
 		{"another external id", func(b *builder, _ *operation) { b.listEnvelopes(client.ListQuery{ExternalID: "other"}, 1) }},
 		{"another status", func(b *builder, _ *operation) { b.listEnvelopes(client.ListQuery{Status: client.StatusVoided}, 1) }},
 		{"listed twice", func(b *builder, _ *operation) { b.listEnvelopes(client.ListQuery{}, 1, 1) }},

@@ -46,4 +46,5 @@ func (t *task) reassignParty() {
 	request := t.recorder.NewRequest(client.StepReassign)
 	request.PartyID, request.Email = pickUniform(t.random, target.parties).ID, request.ID+emailDomain
 	t.sendAction(target, t.pickSite(), request)
+	t.readList(target.tenant, client.ListQuery{PartyEmail: pickUniform(t.random, []string{request.Email, target.parties[0].Email})})
 }

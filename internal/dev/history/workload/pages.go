@@ -63,14 +63,18 @@ func (t *task) listEnvelopes() {
 	if !isFound {
 		return
 	}
-	query := pickUniform(t.random, []client.ListQuery{
+	t.readList(known.tenant, pickUniform(t.random, []client.ListQuery{
 		{ExternalID: known.externalID}, {PendingEmail: known.parties[0].Email}, {BulkSendID: known.bulkSendID}, {Status: client.StatusSent},
-		{ExternalID: known.externalID, Status: client.StatusCompleted},
-	})
+		{ExternalID: known.externalID, Status: client.StatusCompleted}, {PartyEmail: known.parties[0].Email},
+		{PartyEmail: known.parties[0].Email, Status: client.StatusSent}, {PartyEmail: NewParties(2)[1].Email, ExternalID: known.externalID},
+	}))
+}
+
+func (t *task) readList(tenant string, query client.ListQuery) {
 	query.Limit = 1 + t.random.IntN(maxListPageSize)
 	passID := t.recorder.NewID()
 	for range maxListPageCount {
-		page := t.recorder.ListEnvelopes(t.ctx, t.recorder.PickTarget(known.tenant, t.pickSite()), passID, query).Page
+		page := t.recorder.ListEnvelopes(t.ctx, t.recorder.PickTarget(tenant, t.pickSite()), passID, query).Page
 		if query.Cursor = page.NextCursor; query.Cursor == "" {
 			return
 		}

@@ -1,0 +1,69 @@
+package shard
+
+// The backfill derives the rows of cluster version 5 from stored steps: the usage and the list rows of party terms.
+
+import (
+	"bytes"
+	"time"
+
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/ids"
+)
+
+const (
+	// One command of the backfill reads steps up to either limit, and the rest of the last envelope.
+	maxBackfillRows = 128
+	maxBackfillSize = 256 << 10
+	// backfillInterval separates the commands of the backfill.
+	backfillInterval = 50 * time.Millisecond
+)
+
+// isBackfilled reports whether the envelope count and the rows of party terms include the envelope.
+func (m *machine) isBackfilled(key ids.EnvelopeKey) bool {
+	return m.header.IsBackfillComplete || bytes.Compare(m.buffers.makeStepKey(key, 1), m.header.BackfillCursor) < 0
+}
+
+// advanceBackfill adds the next steps, which may be from before cluster version 5.
+func (m *machine) advanceBackfill() {
+	if m.header.IsBackfillComplete {
+		return
+	}
+	start, end := getPrefixRange(prefixStep)
+	if len(m.header.BackfillCursor) > 0 {
+		start = m.header.BackfillCursor
+	}
+	var rows []*KeyValue
+	size := 0
+	m.header.BackfillCursor, m.header.IsBackfillComplete = nil, true
+	m.storage.Scan(start, end, func(key, value []byte) bool {
+		if len(rows) == maxBackfillRows || size >= maxBackfillSize {
+			m.header.BackfillCursor, m.header.IsBackfillComplete = bytes.Clone(key), false
+			return false
+		}
+		rows, size = append(rows, &KeyValue{Key: bytes.Clone(key), Value: bytes.Clone(value)}), size+len(value)
+		return true
+	})
+	for _, row := range rows {
+		key, stored := ids.EnvelopeKey(row.Key[1:]), mustDecodeRow[StoredStep](row.Value)
+		m.addUsage(key, stored)
+		if stored.Step.Version == 1 {
+			m.buffers.after.loadEntries(m.histories.readWithoutCaching(key))
+			m.insertListRows(key, m.buffers.after.partyTerms, nil)
+		}
+	}
+}
+
+// backfillProposer proposes the commands of machine.advanceBackfill, one at a time.
+type backfillProposer struct {
+	isProposed bool
+	nextTime   time.Time
+}
+
+func (b *backfillProposer) proposeNext(l *leadership) {
+	m := l.machine
+	if m.header.IsBackfillComplete || b.isProposed || !m.isVersionActive(clusterversion.ExtendedRules) || m.options.lacksSpace() || !l.isDue(b.nextTime) {
+		return
+	}
+	b.isProposed = true
+	l.proposer.proposeCommand(&Command{AdvancesBackfill: true}, func(*outcome) { b.isProposed, b.nextTime = false, l.now.Add(backfillInterval) })
+}
