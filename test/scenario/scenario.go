@@ -33,6 +33,9 @@ const (
 // EnforcesTiming makes a missed time limit fail a test. It needs a machine with idle cores.
 var EnforcesTiming = os.Getenv("SERAFIN_TEST_TIMING") != ""
 
+// archivesAtOnce gives every scenario an archive that takes and evicts each envelope when it ends.
+var archivesAtOnce = os.Getenv("SERAFIN_TEST_ARCHIVE") != ""
+
 // Scenario is a cluster whose requests and faults are recorded.
 type Scenario struct {
 	*testcluster.Cluster
@@ -61,6 +64,9 @@ func Start(t *testing.T, adjustments ...func(*testcluster.Options)) *Scenario {
 
 func newOptions(adjustments []func(*testcluster.Options)) testcluster.Options {
 	options := trial.NewClusterOptions()
+	if archivesAtOnce {
+		options.ArchiveAfter = new(time.Duration)
+	}
 	for _, adjust := range adjustments {
 		adjust(&options)
 	}
@@ -236,11 +242,25 @@ func (s *Scenario) AuditSite(site string) {
 // FinishScenario requires that both sites sign again, that they converge, and that the history has no violation.
 func (s *Scenario) FinishScenario() {
 	s.t.Helper()
+	s.finishScenario(archivesAtOnce)
+}
+
+// FinishWithEachSiteAlone is FinishScenario, and also reads every envelope and referenced file at each site while the other is killed.
+func (s *Scenario) FinishWithEachSiteAlone() {
+	s.t.Helper()
+	s.finishScenario(true)
+}
+
+func (s *Scenario) finishScenario(auditsEachSiteAlone bool) {
+	s.t.Helper()
 	s.WaitForRecovery()
 	s.ViewEnvelope("b", s.CreateEnvelope("a"))
 	s.ViewEnvelope("a", s.CreateEnvelope("b"))
 	s.StopLoad()
 	trial.AuditTogether(s.t.Context(), s.Recorder, testcluster.Timeout)
+	if auditsEachSiteAlone {
+		require.NoError(s.t, trial.AuditEachSiteAlone(s.t.Context(), s.Recorder, s.Injector, testcluster.Timeout))
+	}
 	s.CheckHistory()
 }
 

@@ -30,6 +30,21 @@ func TestRandomFaultSchedules(t *testing.T) { runRandomFaultSchedules(t, "1-4", 
 func TestHoldsRacePurgesUnderRandomFaults(t *testing.T) { runRandomFaultSchedules(t, "4-5", true) }
 
 func runRandomFaultSchedules(t *testing.T, defaultSeeds string, placesHolds bool) {
+	runForEachSeed(t, defaultSeeds, func(t *testing.T, s *scenario.Scenario, seed uint64) {
+		runFaultRounds(t, s, seed, placesHolds, s.WaitUntilWitnessGrants)
+	}, func(*testcluster.Options) {})
+}
+
+func runFaultRounds(t *testing.T, s *scenario.Scenario, seed uint64, placesHolds bool, waitForWitness func()) {
+	require.NoError(t, trial.RunVirtual(t.Context(), s.Recorder, s.Injector, roundCount, waitForWitness, trial.Options{
+		Workload:        workload.Options{Rate: tasksPerSecond, Seed: seed, IsExtended: true, ReusesBulkKeys: true, PlacesHolds: placesHolds, CostDivisor: costDivisor},
+		RecoveryTimeout: recoveryTimeout,
+	}))
+	s.CheckHistory()
+	requireNoLossReport(t, s)
+}
+
+func runForEachSeed(t *testing.T, defaultSeeds string, test func(*testing.T, *scenario.Scenario, uint64), adjust func(*testcluster.Options)) {
 	t.Parallel()
 	var firstSeed, lastSeed uint64
 	_, err := fmt.Sscanf(cmp.Or(os.Getenv(seedsVariable), defaultSeeds), "%d-%d", &firstSeed, &lastSeed)
@@ -38,17 +53,13 @@ func runRandomFaultSchedules(t *testing.T, defaultSeeds string, placesHolds bool
 	for seed := firstSeed; seed <= lastSeed; seed++ {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
-				require.NoError(t, trial.RunVirtual(t.Context(), s.Recorder, s.Injector, roundCount, s.WaitUntilWitnessGrants, trial.Options{
-					Workload:        workload.Options{Rate: tasksPerSecond, Seed: seed, IsExtended: true, ReusesBulkKeys: true, PlacesHolds: placesHolds, CostDivisor: costDivisor},
-					RecoveryTimeout: recoveryTimeout,
-				}))
-				s.CheckHistory()
-				requireNoLossReport(t, s)
+				test(t, s, seed)
 			}, func(options *testcluster.Options) {
 				options.NodesPerSite, options.ShardCount = []int{3, 3, 3, 4, 3, 5}[seed%6], 4
 				if os.Getenv(largeSitesVariable) != "" {
 					options.NodesPerSite = 7
 				}
+				adjust(options)
 			})
 		})
 	}

@@ -121,7 +121,12 @@ func runFaultsAndAudit(ctx context.Context, recorder *history.Recorder, faults *
 	if isRecovered, err := auditLocalCluster(ctx, recorder, faults, options.RecoveryTimeout); !isRecovered {
 		return err
 	}
-	return auditAlone(ctx, recorder, options.RecoveryTimeout,
+	return AuditEachSiteAlone(ctx, recorder, faults, options.RecoveryTimeout)
+}
+
+// AuditEachSiteAlone reads every envelope and referenced file at each site while the other is killed.
+func AuditEachSiteAlone(ctx context.Context, recorder *history.Recorder, faults *injector.Injector, timeout time.Duration) error {
+	return auditAlone(ctx, recorder, timeout,
 		func(site string) error { return faults.ApplyCommands(ctx, "kill "+site) },
 		func(site string) error { return faults.ApplyCommands(ctx, "start "+site) })
 }
