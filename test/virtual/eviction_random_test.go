@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"serafin.example/store/internal/archive/objectstore/objectstoretest"
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/trial"
 	"serafin.example/store/test/scenario"
 )
 
@@ -25,7 +28,8 @@ func TestRandomFaultsWithEviction(t *testing.T) {
 				stopFaults = startFaults()
 			}
 		})
-		f.FinishWithEachSiteAlone()
+		require.NoError(t, trial.AuditEachSiteAlone(t.Context(), s.Recorder, s.Injector, recoveryTimeout))
+		s.CheckHistory()
 		f.requireNoLostFile()
 	}, withArchiveAfter(0))
 }
