@@ -19,7 +19,18 @@ These options were compared by reasoning; the rejected ones were not built.
 A round asked each shard about 256 files at a time, on the shard's goroutine and with one iterator per file. Now each node gets the whole batch, and seeks it in
 sorted order in snapshots of the shards that it leads. Neither the new rate nor the latency of an archived download has been measured.
 
-## The default
+## A reference to an evicted file
 
-`archive attach` does not evict by default. With 150 ms of delay between some nodes of both sites, creates that race with evictions and purges timed out
-with 503 in 2 of 20 virtual-time runs. No file was lost. The cause is not known.
+With 300 ms round trips between some nodes of both sites, creates that named an evicted file timed out with 503 in 2 of 20 virtual-time runs. No file was lost.
+A lock or a retry loop was suspected, but the cause was serial round trips: the request searched this site's hot tier four times (for existence, for a pin, for the fetch, and
+before the archive) and the peer's twice, at up to three round trips each. Two changes leave one search of each on the request's path:
+
+- If the search for existence rules out a hot copy at both sites, the promotion starts at once, and the pin's query runs beside it.
+- A promotion reads the archive first, and the hot tier only after a miss. That order is also the right one: another node's promotion and a purge move a file from the archive to the hot tier.
+
+Counting each stage as progress for the request's timeout was rejected, since it only hides the wait.
+
+## A false finding
+
+The random schedules with eviction reported repeated feed events. The test had audited the feed twice, and each audit resumes the workload's last cursor under the same chain id.
+The checker thus saw one chain that jumped back. The test now audits the feed once, as the schedules without eviction do.

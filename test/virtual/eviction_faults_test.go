@@ -271,6 +271,11 @@ func TestReferencesBulkSendsAndPurgesRaceEviction(t *testing.T) {
 		}
 		requests.Wait()
 		f.InjectFaults("heal")
+		var maxLatency time.Duration
+		for _, operation := range f.ListOperations(0, func(operation *history.Operation) bool { return operation.Kind == history.Create }) {
+			maxLatency = max(maxLatency, operation.End-operation.Start)
+		}
+		t.Log("slowest create:", maxLatency)
 		time.Sleep(settlingDuration)
 		f.waitForBundleCount(0)
 		for _, operation := range references {

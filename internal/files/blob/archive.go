@@ -227,11 +227,18 @@ func (c *QuorumClient) readFromBothTiers(ctx context.Context, channel transport.
 	c.readMissesFromArchive(ctx, hint, []*chunkRead{read})
 }
 
-// newArchiveSource returns a source at live priority for a file that the hot tiers have missed.
+// newArchiveSource returns a source at live priority for a file that the hot tiers have missed. It reads the hot tier again
+// after the archive, because a promotion and a purge in between move the file from one to the other.
 func (p *PeerReplicator) newArchiveSource() *hedgedSource {
 	return &hedgedSource{
 		readHere: func(ctx context.Context, read *chunkRead) {
-			p.quorum.readFromBothTiers(ctx, transport.ChannelBulkStream, ids.EnvelopeKey{}, read)
+			read.answer = answerAbsent
+			p.readMissesFromArchive(ctx, ids.EnvelopeKey{}, []*chunkRead{read})
+			if archiveAnswer := read.answer; !archiveAnswer.isHeld() {
+				if p.quorum.readFromSite(ctx, transport.ChannelBulkStream, []*chunkRead{read}); read.answer == answerAbsent {
+					read.answer = archiveAnswer
+				}
+			}
 		},
 		readAtPeer: func(ctx context.Context, read *chunkRead) error {
 			return p.readFromPeerArchive(ctx, ids.EnvelopeKey{}, read)

@@ -34,6 +34,19 @@ type hotMissError struct {
 	peerErr    error
 }
 
+// StartPromotions takes referenced files of which both sites have just ruled out a hot copy. A following Resolve joins their
+// flights, which skip the reads of both hot tiers.
+func (r *Resolver) StartPromotions(keys []ids.FileKey) {
+	if !r.hasArchive() {
+		return
+	}
+	for _, key := range keys[:min(len(keys), maxLivePromotions)] {
+		r.startFlight(&r.peer.fetches, key, func(ctx context.Context, state *flight) error {
+			return r.peer.promoteFile(ctx, key, state, &hotMissError{errAbsent, answerNotHot, nil})
+		})
+	}
+}
+
 // promoteFile continues the flight of a fetch after miss.
 func (p *PeerReplicator) promoteFile(ctx context.Context, key ids.FileKey, state *flight, miss *hotMissError) error {
 	if miss.peerAnswer != answerNotHot && !p.hasArchive() {

@@ -160,7 +160,7 @@ func (s *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey, hint id
 				return cmp.Or(err, errArchived)
 			}
 		}
-		index, err := s.findDeletedFile(ctx, lookups, []ids.FileKey{key})
+		index, _, err := s.findDeletedFile(ctx, lookups, []ids.FileKey{key})
 		if isUnproven = index >= 0; isUnproven {
 			return cmp.Or(err, blob.NewNotFoundError(key))
 		}
@@ -183,24 +183,27 @@ func (s *EnvelopeService) OpenFile(ctx context.Context, key ids.FileKey, hint id
 }
 
 // findDeletedFile returns the index of a file that cleanup has deleted, even if a node has brought a copy back, or -1.
-// With an error, the deletion of that file cannot be confirmed.
-func (s *EnvelopeService) findDeletedFile(ctx context.Context, lookups *referenceLookups, keys []ids.FileKey) (index int, err error) {
+// With an error, the deletion of that file cannot be confirmed. With -1, evictedKeys holds the referenced files that are hot at neither site.
+func (s *EnvelopeService) findDeletedFile(ctx context.Context, lookups *referenceLookups, keys []ids.FileKey) (index int, evictedKeys []ids.FileKey, err error) {
 	files, err := s.options.Files.Downloader.FindUnprovenFiles(ctx, keys)
 	if err == nil && len(files) > 0 && lookups.isThrottled {
 		err = s.admitSearch(ctx, keys[0].GetTenant())
 	}
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	for _, file := range files {
 		lookups.startLookup(file.Key) // All join one search.
 	}
 	for _, file := range files {
 		if isReferenced, err := lookups.startLookup(file.Key).waitForResult(ctx); !isReferenced {
-			return slices.Index(keys, file.Key), cmp.Or(file.Err, err)
+			return slices.Index(keys, file.Key), nil, cmp.Or(file.Err, err)
+		}
+		if file.Err == nil {
+			evictedKeys = append(evictedKeys, file.Key)
 		}
 	}
-	return -1, nil
+	return -1, evictedKeys, nil
 }
 
 // prepareReferenceLookups returns a context under which the shards are searched while the peer site is asked for a file.
@@ -241,11 +244,13 @@ func (s *EnvelopeService) checkAbsentFile(ctx context.Context, lookups *referenc
 func (s *EnvelopeService) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
 	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
 	ctx, lookups := s.prepareReferenceLookups(ctx, false)
-	if index, err := s.findDeletedFile(ctx, lookups, keys); index >= 0 {
+	deletedIndex, evictedKeys, err := s.findDeletedFile(ctx, lookups, keys)
+	if deletedIndex >= 0 {
 		sizes := make([]int64, len(keys))
-		sizes[index] = blob.UnknownSize
+		sizes[deletedIndex] = blob.UnknownSize
 		return sizes, err
 	}
+	s.options.Files.Resolver.StartPromotions(evictedKeys)
 	for {
 		sizes, err := s.options.Files.Resolver.Resolve(ctx, keys)
 		index := slices.Index(sizes, blob.UnknownSize)
