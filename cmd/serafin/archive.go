@@ -15,7 +15,7 @@ type archiveFlags struct{ *clusterclient.OperatorFlags }
 
 func newArchiveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "archive", Short: "Attach or audit the object store that holds a site's finished envelopes"}
-	flags := archiveFlags{clusterclient.AddOperatorFlags(command, clusterclient.ClusterFlags|clusterclient.TokenFlags)}
+	flags := archiveFlags{clusterclient.AddOperatorFlags(command, clusterclient.DirectoryFlag|clusterclient.ClusterFlags|clusterclient.TokenFlags)}
 	command.AddCommand(flags.newAttachCommand(), flags.newAuditCommand(), flags.newConfirmLossCommand())
 	return command
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"serafin.example/store/internal/archive/objectstore/objectstoretest"
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/cli/admin"
+	"serafin.example/store/test/testcluster"
 )
 
 func (f *fixture) waitForArchivedCount(site string, expected int) {
@@ -76,6 +78,9 @@ func TestArchiveInAVersionedS3Bucket(t *testing.T) {
 	attachArchive("b")
 	f.waitForArchivedCount("b", 11)
 	require.Contains(t, f.waitForCommand("archive", "audit", "b", "--scrub"), "11 envelopes, 0 bundles await their repair")
+	f.WaitUntil("the audit succeeds with --dir", func() error {
+		return exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "archive", "audit", "b", "--dir", f.Directory).Run()
+	})
 	f.requireRecovery()
 }
 

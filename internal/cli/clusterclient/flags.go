@@ -2,7 +2,6 @@ package clusterclient
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -30,11 +29,11 @@ const (
 // command has --ca-file.
 type FlagGroups uint8
 
-// The groups. A command has either ClusterFlags or DirectoryFlag.
+// The groups. A command has ClusterFlags, DirectoryFlag or both.
 const (
 	// ClusterFlags are --cluster and --url.
 	ClusterFlags FlagGroups = 1 << iota
-	// DirectoryFlag is the required --dir, whose cluster.json lists the nodes.
+	// DirectoryFlag is --dir, whose cluster.json lists the nodes. It is required unless the command has ClusterFlags too.
 	DirectoryFlag
 	// TokenFlags are --token-file and, for an operator, --token.
 	TokenFlags
@@ -60,9 +59,16 @@ func (f *connectionFlags) addFlags(command *cobra.Command, groups FlagGroups) {
 		cobra.CheckErr(command.MarkPersistentFlagFilename("cluster", "json"))
 	}
 	if groups&DirectoryFlag != 0 {
-		f.clusterFlagName = "--dir"
-		flags.StringVar(&f.directory, "dir", "", "operator directory from init, or the directory of a running dev cluster (required)")
-		cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
+		const usage = "operator directory from init, or the directory of a running dev cluster"
+		if groups&ClusterFlags != 0 {
+			f.clusterFlagName = "--dir or --cluster"
+			flags.StringVar(&f.directory, "dir", "", usage)
+			command.MarkFlagsMutuallyExclusive("dir", "cluster")
+		} else {
+			f.clusterFlagName = "--dir"
+			flags.StringVar(&f.directory, "dir", "", usage+" (required)")
+			cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
+		}
 		cobra.CheckErr(command.MarkPersistentFlagDirname("dir"))
 	}
 	if groups&TokenFlags != 0 {
@@ -77,7 +83,7 @@ func (f *connectionFlags) addFlags(command *cobra.Command, groups FlagGroups) {
 // ReadCluster returns the cluster file with the certificates of --ca-file. With only --url, it lists no nodes.
 func (f *connectionFlags) ReadCluster() (cluster *clusterfile.File, err error) {
 	switch {
-	case f.clusterFlagName == "--dir":
+	case f.directory != "" || f.clusterFlagName == "--dir":
 		if cluster, err = clusterfile.Read(filepath.Join(f.directory, clusterfile.Name)); err != nil {
 			err = fmt.Errorf("--dir %s is neither an operator directory nor that of a running local cluster: %w", f.directory, err)
 		}
@@ -86,7 +92,7 @@ func (f *connectionFlags) ReadCluster() (cluster *clusterfile.File, err error) {
 	case len(f.urls) > 0:
 		cluster = &clusterfile.File{}
 	default:
-		err = errors.New("either --cluster or --url is required")
+		err = fmt.Errorf("either %s or --url is required", f.clusterFlagName)
 	}
 	if err == nil && f.caPath != "" {
 		cluster.CAPEM, err = readFlagFile("--ca-file", f.caPath)
