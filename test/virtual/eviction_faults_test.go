@@ -64,7 +64,7 @@ func TestPowerLossInEachPhaseOfTheArchiveLosesNoFile(t *testing.T) {
 					f.WaitForRecovery()
 					if attempt != nil {
 						if operation := f.WaitForSuccess("a", attempt); operation.Kind == history.Create {
-							f.voidEnvelope("a", operation.EnvelopeID)
+							f.voidEnvelope(operation.EnvelopeID)
 							f.WaitForSuccess("a", f.NewPurge(operation.EnvelopeID))
 						}
 					}

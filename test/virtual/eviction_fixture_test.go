@@ -112,16 +112,16 @@ func (f evictionFixture) newBulkSend(document history.File) scenario.AttemptFunc
 	}
 }
 
-func (f evictionFixture) voidEnvelope(site, envelopeID string) {
+func (f evictionFixture) voidEnvelope(envelopeID string) {
 	f.t.Helper()
-	f.WaitForSuccess(site, f.NewAction(envelopeID, client.StepVoid))
+	f.WaitForSuccess("a", f.NewAction(envelopeID, client.StepVoid))
 }
 
 // finishEnvelope creates and voids an envelope with document.
 func (f evictionFixture) finishEnvelope(document history.File) (envelopeID string) {
 	f.t.Helper()
 	envelopeID = f.WaitForSuccess("a", f.NewCreate(document)).EnvelopeID
-	f.voidEnvelope("a", envelopeID)
+	f.voidEnvelope(envelopeID)
 	return envelopeID
 }
 

@@ -19,7 +19,9 @@ import (
 func TestRandomFaultsWithEviction(t *testing.T) {
 	runForEachSeed(t, "2-3", func(t *testing.T, s *scenario.Scenario, seed uint64) {
 		f, random := evictionFixture{&archiverFixture{Scenario: s, t: t}}, rand.New(rand.NewPCG(seed, 0))
-		startFaults := func() func() { return s.RunInBackground(func(ctx context.Context) { f.injectStoreFaults(ctx, random) }) }
+		startFaults := func() func() {
+			return s.RunInBackground(func(ctx context.Context) { f.injectStoreFaults(ctx, random) })
+		}
 		stopFaults, endedRoundCount := startFaults(), 0
 		runFaultRounds(t, s, seed, true, func() {
 			stopFaults()

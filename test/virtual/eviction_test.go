@@ -23,7 +23,7 @@ func TestEvictedFilesAreServedWithoutPromotionOrThePeer(t *testing.T) {
 		files := []history.File{original, original.AppendBytes(5000), history.NewFile(scenario.SmallFileSize)}
 		id := f.WaitForSuccess("a", f.NewCreate(original)).EnvelopeID
 		f.WaitForSuccess("a", f.NewAction(id, client.StepSign, files[1:]...))
-		f.voidEnvelope("a", id)
+		f.voidEnvelope(id)
 		otherID := f.finishEnvelope(history.NewFile(scenario.SmallFileSize))
 		f.waitForHotFileCount(0)
 
@@ -93,7 +93,7 @@ func TestNewReferencePromotesAnEvictedFile(t *testing.T) {
 		}
 		f.requireConstantHotTier(len(files), len(files))
 		for _, id := range secondIDs {
-			f.voidEnvelope("a", id)
+			f.voidEnvelope(id)
 		}
 		f.waitForHotFileCount(0)
 	})
