@@ -37,6 +37,8 @@ type call struct {
 	method, path, query string
 	idempotencyKey      string
 	body                requestBody
+	// identity, unless empty, tells repeats of a write from other writes in place of idempotencyKey.
+	identity string
 	// holdsRevision, unless empty, is the condition of a release.
 	holdsRevision string
 	// fileHash, unless nil, is that of the largest file that the call moves.
@@ -59,7 +61,7 @@ type call struct {
 	areAllResultsKnown bool
 	// isLongPoll means that a healthy node may wait for extraIdleTimeout before it answers.
 	isLongPoll bool
-	// isCreate is set for a create and a bulk send.
+	// isCreate is set for a create, an import and a bulk send.
 	isCreate bool
 	// includesRecord sends the preference return=representation.
 	includesRecord bool

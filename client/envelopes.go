@@ -39,9 +39,13 @@ func (c *Client) sendWrite(ctx context.Context, path, idempotencyKey string, inc
 	if err != nil {
 		return Receipt{}, err
 	}
-	var receipt Receipt
 	write := &call{method: http.MethodPost, path: path, idempotencyKey: idempotencyKey, body: body, fileHash: findLargestInlineFile(files), isCreate: path == envelopesPath, includesRecord: includesRecord}
-	err = c.trackWrite(write, func() (err error) {
+	return c.sendForReceipt(ctx, write)
+}
+
+func (c *Client) sendForReceipt(ctx context.Context, write *call) (Receipt, error) {
+	var receipt Receipt
+	err := c.trackWrite(write, func() (err error) {
 		if receipt, err = sendForJSON[Receipt](ctx, c, write); err != nil {
 			return err
 		}

@@ -51,6 +51,8 @@ type EnvelopeSummary struct {
 	ExternalID string         `json:"external_id,omitzero"`
 	ExpiresAt  time.Time      `json:"expires_at,omitzero"`
 	SealMode   SealMode       `json:"seal_mode,omitzero"`
+	// Import is nil unless the envelope was imported. CreatedAt is then the original time, and UpdatedAt that of the import.
+	Import *Import `json:"import,omitzero"`
 }
 
 // ListPage is a page of a list, newest envelope first.

@@ -24,8 +24,11 @@ type Record struct {
 	ExpiresAt  time.Time         `json:"expires_at"`
 	// SealMode is empty for SealAutomatic.
 	SealMode SealMode `json:"seal_mode"`
-	// Seal is a compact JWS, on completed envelopes only.
+	// Seal is a compact JWS, only on envelopes that were completed here.
 	Seal string `json:"seal"`
+	// Import and ImportSeal are set if the envelope ended in another system. The seal proves what was imported when, but no signature.
+	Import     *Import `json:"import"`
+	ImportSeal string  `json:"import_seal"`
 
 	source []byte
 }
@@ -64,8 +67,8 @@ func (r *Record) UnmarshalJSON(data []byte) error {
 }
 
 // Verify checks, without a server, that the steps form a hash chain from the envelope id, that they
-// are valid transitions, that the top-level fields follow from them, and that a completed envelope
-// has a seal by one of keys. keys may be nil for an envelope that is not completed.
+// are valid transitions, that the top-level fields follow from them, and that a completed or imported
+// envelope has a seal by one of keys. keys may be nil for any other. To require signatures made here, also check that Seal is set.
 //
 // Only the seal proves origin: anyone can compute a valid chain for an envelope that has none.
 func (r *Record) Verify(keys *KeySet) error {

@@ -225,4 +225,6 @@ type Step struct {
 	ExternalID string    `json:"external_id,omitzero"`
 	ExpiresAt  time.Time `json:"expires_at,omitzero"`
 	SealMode   SealMode  `json:"seal_mode,omitzero"`
+	// Import is set on StepImport only.
+	Import *Import `json:"import,omitzero"`
 }

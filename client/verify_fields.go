@@ -10,7 +10,7 @@ import (
 func (r *Record) verifyFields() error {
 	create := &r.Steps[0]
 	switch {
-	case create.Type != StepCreate:
+	case create.Type != StepCreate && create.Type != StepImport:
 		return newVerificationError("step 1 has type %q", create.Type)
 	case r.Title != create.Title:
 		return newVerificationError("title differs from step 1")
@@ -20,6 +20,10 @@ func (r *Record) verifyFields() error {
 		return newVerificationError("metadata differs from step 1")
 	case r.ExternalID != create.ExternalID || !r.ExpiresAt.Equal(create.ExpiresAt) || r.SealMode != create.SealMode:
 		return newVerificationError("external_id, expires_at or seal_mode differs from step 1")
+	case !r.Import.isEqual(create.Import) || (r.Import != nil) != (create.Type == StepImport):
+		return newVerificationError("import differs from step 1")
+	case r.Import != nil:
+		return r.verifyImportedFields()
 	}
 	replay := envelopeReplay{
 		parties: slices.Clone(create.Parties), outcomes: make([]PartyStatus, len(create.Parties)), status: StatusSent,

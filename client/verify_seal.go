@@ -36,16 +36,27 @@ type sealPayload struct {
 	EnvelopeID string `json:"envelope_id"`
 	Version    int    `json:"version"`
 	StepHash   Hash   `json:"step_hash"`
+	// ImportHash replaces StepHash in the seal of an import.
+	ImportHash Hash `json:"import_hash"`
 }
 
 func (r *Record) verifySeal(keys *KeySet) error {
-	if r.Status != StatusCompleted {
-		if r.Seal != "" {
-			return newVerificationError("record with status %q has a seal", r.Status)
-		}
-		return nil
+	lastHash := r.Steps[len(r.Steps)-1].Hash
+	switch {
+	case r.Import != nil && r.Seal != "", r.Import == nil && r.ImportSeal != "":
+		return newVerificationError("import_seal belongs to an imported record, and seal to any other")
+	case r.Import != nil:
+		return verifySignedPayload(r.ImportSeal, keys, sealPayload{EnvelopeID: r.ID, Version: r.Version, ImportHash: lastHash})
+	case r.Status == StatusCompleted:
+		return verifySignedPayload(r.Seal, keys, sealPayload{EnvelopeID: r.ID, Version: r.Version, StepHash: lastHash})
+	case r.Seal != "":
+		return newVerificationError("record with status %q has a seal", r.Status)
 	}
-	signature, err := jose.ParseSignedCompact(r.Seal, []jose.SignatureAlgorithm{jose.EdDSA})
+	return nil
+}
+
+func verifySignedPayload(seal string, keys *KeySet, expected sealPayload) error {
+	signature, err := jose.ParseSignedCompact(seal, []jose.SignatureAlgorithm{jose.EdDSA})
 	if err != nil {
 		return newVerificationError("parse seal: %v", err)
 	}
@@ -65,7 +76,7 @@ func (r *Record) verifySeal(keys *KeySet) error {
 	if err := json.Unmarshal(data, &payload); err != nil {
 		return newVerificationError("parse seal payload: %v", err)
 	}
-	if expected := (sealPayload{EnvelopeID: r.ID, Version: r.Version, StepHash: r.Steps[len(r.Steps)-1].Hash}); payload != expected {
+	if payload != expected {
 		return newVerificationError("seal covers %+v, expected %+v", payload, expected)
 	}
 	return nil

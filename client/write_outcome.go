@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"slices"
@@ -74,7 +75,7 @@ func (p *Problem) isDefinite() bool {
 
 // trackWrite runs send, which sends write, and wraps its error in a *WriteError.
 func (c *Client) trackWrite(write *call, send func() error) error {
-	id := writeID{c.tenant, write.path, write.idempotencyKey}
+	id := writeID{c.tenant, write.path, cmp.Or(write.identity, write.idempotencyKey)}
 	write.outcome, _ = c.unresolvedWrites.Peek(id)
 	err := send()
 	switch {

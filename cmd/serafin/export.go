@@ -26,16 +26,18 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Check the hash chain, the seal and the files of an export, or of a directory into which it was extracted.
 
 The exit status is 0 only for an envelope that one of the keys in --keys has sealed.
+An imported envelope was not signed in this store, so it also needs --allow-imported.
 With --integrity-only the keys in the export are used, and anyone can make an export that passes.`,
 		Example: "  serafin public-keys --json > keys.json\n  serafin verify lease.zip --keys keys.json",
 		Args:    requireArguments(1, 1),
 	}
 	keysPath := command.Flags().String("keys", "", "JWK set with the public keys that you trust")
 	isIntegrityOnly := command.Flags().Bool("integrity-only", false, "exit with 0 for a consistent export of unknown origin, which may be forged")
+	allowsImported := command.Flags().Bool("allow-imported", false, "exit with 0 for an imported envelope, whose seal proves the import and no signature")
 	command.MarkFlagsMutuallyExclusive("keys", "integrity-only")
 	cobra.CheckErr(command.MarkFlagFilename("keys", "json"))
 	setPrinterRun(command, func(ctx context.Context, printer *cli.Printer, arguments []string) error {
-		return printer.VerifyExport(ctx, arguments[0], *keysPath, *isIntegrityOnly)
+		return printer.VerifyExport(ctx, arguments[0], cli.VerifyOptions{KeysPath: *keysPath, AllowsUnverifiedOrigin: *isIntegrityOnly, AllowsImported: *allowsImported})
 	})
 	return command
 }

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -19,6 +20,10 @@ func main() {
 	context.AfterFunc(ctx, stopSignals)
 	if command, err := newRootCommand().ExecuteContextC(ctx); err != nil {
 		fmt.Fprintln(command.ErrOrStderr(), "serafin:", err)
+		if exit, ok := errors.AsType[exitCodeError](err); ok {
+			logqueue.GetStderr().Flush()
+			os.Exit(exit.code)
+		}
 		logqueue.ExitProcess()
 	}
 	logqueue.GetStderr().Flush()

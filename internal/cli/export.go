@@ -24,6 +24,7 @@ type exportResult struct {
 	Version    int                   `json:"version"`
 	Status     client.EnvelopeStatus `json:"status"`
 	IsSealed   bool                  `json:"sealed"`
+	IsImported bool                  `json:"imported,omitzero"`
 }
 
 // ExportEnvelope writes a ZIP file, by default ID.zip.
@@ -60,8 +61,10 @@ func (s Session) ExportEnvelope(ctx context.Context, envelopeID, outputPath stri
 	if err := atomicfile.SyncPath(vfs.Default, filepath.Dir(outputPath)); err != nil {
 		return err
 	}
-	s.printResult(exportResult{outputPath, record.ID, record.Version, record.Status, record.Seal != ""}, "%s", outputPath)
-	if record.Seal == "" {
+	s.printResult(exportResult{outputPath, record.ID, record.Version, record.Status, record.Seal != "", record.Import != nil}, "%s", outputPath)
+	if record.Import != nil {
+		s.printNote("The envelope was imported, so the export proves the import and no signature.")
+	} else if record.Seal == "" {
 		s.printNote("The envelope has status %s and no seal, so the export cannot prove its origin.", record.Status)
 	}
 	return nil
@@ -107,18 +110,26 @@ type verifyResult struct {
 	Version          int                   `json:"version"`
 	Status           client.EnvelopeStatus `json:"status"`
 	IsOriginVerified bool                  `json:"origin_verified"`
+	Import           *client.Import        `json:"import,omitzero"`
 	KeySource        export.KeySource      `json:"key_source"`
 	KeyID            string                `json:"key_id,omitzero"`
 	KeyThumbprint    string                `json:"key_thumbprint,omitzero"`
 	Files            []export.File         `json:"files"`
 }
 
-// VerifyExport checks an export offline. keysPath, unless empty, is a JWK set that the user trusts. An export whose
-// origin is not proved is an error after its report, unless allowsUnverifiedOrigin.
-func (p *Printer) VerifyExport(ctx context.Context, exportPath, keysPath string, allowsUnverifiedOrigin bool) error {
+// VerifyOptions controls VerifyExport.
+type VerifyOptions struct {
+	// KeysPath, unless empty, is a JWK set that the user trusts.
+	KeysPath string
+	// Without these, an export whose origin is not proved, or that of an imported envelope, is an error after its report.
+	AllowsUnverifiedOrigin, AllowsImported bool
+}
+
+// VerifyExport checks an export offline.
+func (p *Printer) VerifyExport(ctx context.Context, exportPath string, options VerifyOptions) error {
 	var trustedKeys *client.KeySet
-	if keysPath != "" {
-		data, err := os.ReadFile(keysPath)
+	if options.KeysPath != "" {
+		data, err := os.ReadFile(options.KeysPath)
 		if err == nil {
 			trustedKeys, err = client.ParseKeySet(data)
 		}
@@ -131,8 +142,11 @@ func (p *Printer) VerifyExport(ctx context.Context, exportPath, keysPath string,
 		return fmt.Errorf("%s is NOT verified:\n%w", exportPath, err)
 	}
 	p.printReport(report)
-	if report.KeySource != export.KeysTrusted && !allowsUnverifiedOrigin {
+	if report.KeySource != export.KeysTrusted && !options.AllowsUnverifiedOrigin {
 		return fmt.Errorf("the origin of %s is NOT verified; pass --keys, or --integrity-only to check only for accidental damage", exportPath)
+	}
+	if report.Record.Import != nil && !options.AllowsImported && !options.AllowsUnverifiedOrigin {
+		return fmt.Errorf("the signatures in %s are NOT verified, because the envelope was imported; pass --allow-imported to accept the seal of the import", exportPath)
 	}
 	return nil
 }
@@ -142,7 +156,7 @@ func (p *Printer) printReport(report *export.Report) {
 	if p.isJSON {
 		p.printJSON(verifyResult{
 			EnvelopeID: record.ID, Version: record.Version, Status: record.Status, IsOriginVerified: report.KeySource == export.KeysTrusted,
-			KeySource: report.KeySource, KeyID: report.KeyID, KeyThumbprint: report.KeyThumbprint, Files: report.Files,
+			KeySource: report.KeySource, KeyID: report.KeyID, KeyThumbprint: report.KeyThumbprint, Files: report.Files, Import: record.Import,
 		})
 		return
 	}
@@ -150,8 +164,15 @@ func (p *Printer) printReport(report *export.Report) {
 	p.printRecord(record)
 	p.printLine("")
 	p.printLine("The hash chain is intact, and every file matches its SHA-256.")
+	if record.Import != nil {
+		p.printLine("IMPORTED, NOT SIGNED HERE: the store received this envelope at %s. Its status, parties and times are the importer's statement.", formatTime(record.Steps[0].Time))
+	}
 	switch report.KeySource {
 	case export.KeysTrusted:
+		if record.Import != nil {
+			p.printLine("The seal of the import was made with a key that you trust through --keys (thumbprint %s). It proves no signature.", report.KeyThumbprint)
+			return
+		}
 		p.printLine("ORIGIN VERIFIED: the seal was made with a key that you trust through --keys (thumbprint %s).", report.KeyThumbprint)
 	case export.KeysFromExport:
 		p.printLine("ORIGIN NOT VERIFIED: the seal matches a key that came with the export (thumbprint %s).", report.KeyThumbprint)

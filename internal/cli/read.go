@@ -45,6 +45,17 @@ func formatMetadata(metadata map[string]string) string {
 	return strings.Join(entries, ", ")
 }
 
+func formatPartyStatus(record *client.Record, index int) string {
+	switch status := string(record.Parties[index].Status); {
+	case record.Import == nil:
+		return status
+	case index >= len(record.Import.Parties) || record.Import.Parties[index].ActedAt.IsZero():
+		return status + " (imported)"
+	default:
+		return status + " " + formatTime(record.Import.Parties[index].ActedAt) + " (imported)"
+	}
+}
+
 func (p *Printer) printRecord(record *client.Record) {
 	summary := [][]string{{"Envelope", record.ID}, {"Title", record.Title}, {"Status", fmt.Sprintf("%s, version %d", record.Status, record.Version)}}
 	if record.ExternalID != "" {
@@ -53,9 +64,12 @@ func (p *Printer) printRecord(record *client.Record) {
 	if !record.ExpiresAt.IsZero() {
 		summary = append(summary, []string{"Expires", formatTime(record.ExpiresAt)})
 	}
+	if original := record.Import; original != nil {
+		summary = append(summary, []string{"Imported", fmt.Sprintf("from %s, where it ran from %s to %s", original.Source, formatTime(original.CreatedAt), formatTime(original.EndedAt))})
+	}
 	parties := [][]string{{"PARTY", "ROLE", "ORDER", "STATUS", "ADDRESS"}}
-	for _, party := range record.Parties {
-		parties = append(parties, []string{party.ID, string(party.Role), strconv.Itoa(party.Order), string(party.Status), formatAddress(party.Party)})
+	for index, party := range record.Parties {
+		parties = append(parties, []string{party.ID, string(party.Role), strconv.Itoa(party.Order), formatPartyStatus(record, index), formatAddress(party.Party)})
 	}
 	steps := [][]string{{"STEP", "TIME", "SITE", "TYPE", "PARTY", "DETAILS"}}
 	for _, step := range record.Steps {
@@ -120,6 +134,9 @@ func (p *Printer) printSummaries(summaries []client.EnvelopeSummary, needsHeader
 			}
 		}
 		description := summary.Title
+		if summary.Import != nil {
+			description = "(imported) " + description
+		}
 		if len(pending) > 0 {
 			description += " (pending: " + strings.Join(pending, ", ") + ")"
 		}

@@ -54,7 +54,7 @@ func checkTokenCount(data []byte) error {
 }
 
 // checkUnsealedMembers refuses members that no hash covers and that a reader could take for verified ones: additions to
-// a party or a document, and names such as "Title", which case-insensitive JSON parsers let replace "title".
+// a party, a document or an import, and names such as "Title", which case-insensitive JSON parsers let replace "title".
 func checkUnsealedMembers(data []byte) error {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(data))
 	if _, err := decoder.ReadToken(); err != nil {
@@ -70,6 +70,8 @@ func checkUnsealedMembers(data []byte) error {
 			err = json.UnmarshalDecode(decoder, new([]client.PartyState), json.RejectUnknownMembers(true))
 		case name == "documents":
 			err = json.UnmarshalDecode(decoder, new([]client.StoredFile), json.RejectUnknownMembers(true))
+		case name == "import":
+			err = json.UnmarshalDecode(decoder, new(client.Import), json.RejectUnknownMembers(true))
 		case isMemberNameVariant(name):
 			err = fmt.Errorf("member %.80q is another spelling of a verified member", name)
 		default:

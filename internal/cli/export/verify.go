@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/sha256"
@@ -79,7 +80,7 @@ func (e entries) verifyAll(ctx context.Context, trustedKeys *client.KeySet) (*Re
 		return nil, err
 	}
 	switch {
-	case record.Seal != "":
+	case record.Seal != "" || record.ImportSeal != "":
 		return report, report.describeKey(keys)
 	case trustedKeys != nil:
 		// Otherwise anyone could pass this check by cutting the last step and the seal off a record.
@@ -181,7 +182,7 @@ func (f File) VerifyContent(content io.Reader) error {
 
 // describeKey identifies the key that Record.Verify has accepted the seal with.
 func (r *Report) describeKey(keys *client.KeySet) error {
-	signature, err := jose.ParseSignedCompact(r.Record.Seal, []jose.SignatureAlgorithm{jose.EdDSA})
+	signature, err := jose.ParseSignedCompact(cmp.Or(r.Record.Seal, r.Record.ImportSeal), []jose.SignatureAlgorithm{jose.EdDSA})
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func computeStepHash(step *Step) ids.Hash {
 // appendStep appends step with the given `hash` member, or without that member if hash is nil.
 func appendStep(buffer []byte, step *Step, hash []byte) []byte {
 	request := step.Request
-	isCreate := request.Type == StepType_STEP_TYPE_CREATE
+	isCreate := request.Type.CreatesEnvelope()
 	isReassign := request.Type == StepType_STEP_TYPE_REASSIGN
 	buffer = append(buffer, '{')
 	if isReassign {
@@ -44,6 +44,7 @@ func appendStep(buffer []byte, step *Step, hash []byte) []byte {
 	if request.IdempotencyKey != "" {
 		buffer = appendString(append(buffer, `,"idempotency_key":`...), request.IdempotencyKey)
 	}
+	buffer = appendImport(buffer, request.Import, request.Parties)
 	buffer = appendMetadata(append(buffer, `,"metadata":`...), request.Metadata)
 	if isReassign {
 		buffer = appendString(append(buffer, `,"name":`...), request.Name)

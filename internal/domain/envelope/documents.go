@@ -12,7 +12,7 @@ var emptyFileHash = sha256.Sum256(nil)
 // CheckDocuments refuses an empty file as a document of a create or a seal. It is no part of Validate or of the
 // replicated rules, because stored steps have such documents, and their repeats must get their receipts.
 func (r *Request) CheckDocuments() *problem.Error {
-	if r.GetType() != StepType_STEP_TYPE_CREATE && r.GetType() != StepType_STEP_TYPE_SEAL {
+	if !r.GetType().CreatesEnvelope() && r.GetType() != StepType_STEP_TYPE_SEAL {
 		return nil
 	}
 	for index, file := range r.Files {

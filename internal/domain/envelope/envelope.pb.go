@@ -35,21 +35,24 @@ const (
 	StepType_STEP_TYPE_SEAL        StepType = 8
 	// Only the store appends this type.
 	StepType_STEP_TYPE_EXPIRE StepType = 9
+	// The only step of an envelope that ended in another system.
+	StepType_STEP_TYPE_IMPORT StepType = 10
 )
 
 // Enum value maps for StepType.
 var (
 	StepType_name = map[int32]string{
-		0: "STEP_TYPE_UNSPECIFIED",
-		1: "STEP_TYPE_CREATE",
-		2: "STEP_TYPE_VIEW",
-		3: "STEP_TYPE_SIGN",
-		4: "STEP_TYPE_APPROVE",
-		5: "STEP_TYPE_DECLINE",
-		6: "STEP_TYPE_VOID",
-		7: "STEP_TYPE_REASSIGN",
-		8: "STEP_TYPE_SEAL",
-		9: "STEP_TYPE_EXPIRE",
+		0:  "STEP_TYPE_UNSPECIFIED",
+		1:  "STEP_TYPE_CREATE",
+		2:  "STEP_TYPE_VIEW",
+		3:  "STEP_TYPE_SIGN",
+		4:  "STEP_TYPE_APPROVE",
+		5:  "STEP_TYPE_DECLINE",
+		6:  "STEP_TYPE_VOID",
+		7:  "STEP_TYPE_REASSIGN",
+		8:  "STEP_TYPE_SEAL",
+		9:  "STEP_TYPE_EXPIRE",
+		10: "STEP_TYPE_IMPORT",
 	}
 	StepType_value = map[string]int32{
 		"STEP_TYPE_UNSPECIFIED": 0,
@@ -62,6 +65,7 @@ var (
 		"STEP_TYPE_REASSIGN":    7,
 		"STEP_TYPE_SEAL":        8,
 		"STEP_TYPE_EXPIRE":      9,
+		"STEP_TYPE_IMPORT":      10,
 	}
 )
 
@@ -245,6 +249,64 @@ func (x SealMode) Number() protoreflect.EnumNumber {
 // Deprecated: Use SealMode.Descriptor instead.
 func (SealMode) EnumDescriptor() ([]byte, []int) {
 	return file_internal_domain_envelope_envelope_proto_rawDescGZIP(), []int{3}
+}
+
+type PartyOutcome int32
+
+const (
+	PartyOutcome_PARTY_OUTCOME_UNSPECIFIED PartyOutcome = 0
+	PartyOutcome_PARTY_OUTCOME_WAITING     PartyOutcome = 1
+	PartyOutcome_PARTY_OUTCOME_SIGNED      PartyOutcome = 2
+	PartyOutcome_PARTY_OUTCOME_APPROVED    PartyOutcome = 3
+	PartyOutcome_PARTY_OUTCOME_DECLINED    PartyOutcome = 4
+	PartyOutcome_PARTY_OUTCOME_COPIED      PartyOutcome = 5
+)
+
+// Enum value maps for PartyOutcome.
+var (
+	PartyOutcome_name = map[int32]string{
+		0: "PARTY_OUTCOME_UNSPECIFIED",
+		1: "PARTY_OUTCOME_WAITING",
+		2: "PARTY_OUTCOME_SIGNED",
+		3: "PARTY_OUTCOME_APPROVED",
+		4: "PARTY_OUTCOME_DECLINED",
+		5: "PARTY_OUTCOME_COPIED",
+	}
+	PartyOutcome_value = map[string]int32{
+		"PARTY_OUTCOME_UNSPECIFIED": 0,
+		"PARTY_OUTCOME_WAITING":     1,
+		"PARTY_OUTCOME_SIGNED":      2,
+		"PARTY_OUTCOME_APPROVED":    3,
+		"PARTY_OUTCOME_DECLINED":    4,
+		"PARTY_OUTCOME_COPIED":      5,
+	}
+)
+
+func (x PartyOutcome) Enum() *PartyOutcome {
+	p := new(PartyOutcome)
+	*p = x
+	return p
+}
+
+func (x PartyOutcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PartyOutcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_domain_envelope_envelope_proto_enumTypes[4].Descriptor()
+}
+
+func (PartyOutcome) Type() protoreflect.EnumType {
+	return &file_internal_domain_envelope_envelope_proto_enumTypes[4]
+}
+
+func (x PartyOutcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PartyOutcome.Descriptor instead.
+func (PartyOutcome) EnumDescriptor() ([]byte, []int) {
+	return file_internal_domain_envelope_envelope_proto_rawDescGZIP(), []int{4}
 }
 
 type File struct {
@@ -435,7 +497,139 @@ func (x *MetadataEntry) GetValue() string {
 	return ""
 }
 
-// Request is a validated create or action. It is the part of a step that the client determines.
+type ImportedParty struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outcome PartyOutcome           `protobuf:"varint,1,opt,name=outcome,proto3,enum=serafin.envelope.v1.PartyOutcome" json:"outcome,omitempty"`
+	// 0 if the party has not acted, or the time is unknown.
+	ActedAtUnixMicro int64 `protobuf:"varint,2,opt,name=acted_at_unix_micro,json=actedAtUnixMicro,proto3" json:"acted_at_unix_micro,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ImportedParty) Reset() {
+	*x = ImportedParty{}
+	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportedParty) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportedParty) ProtoMessage() {}
+
+func (x *ImportedParty) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportedParty.ProtoReflect.Descriptor instead.
+func (*ImportedParty) Descriptor() ([]byte, []int) {
+	return file_internal_domain_envelope_envelope_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ImportedParty) GetOutcome() PartyOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return PartyOutcome_PARTY_OUTCOME_UNSPECIFIED
+}
+
+func (x *ImportedParty) GetActedAtUnixMicro() int64 {
+	if x != nil {
+		return x.ActedAtUnixMicro
+	}
+	return 0
+}
+
+// Import is what an importer states about an envelope's life in another system.
+type Import struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// A terminal status.
+	Status             Status `protobuf:"varint,2,opt,name=status,proto3,enum=serafin.envelope.v1.Status" json:"status,omitempty"`
+	CreatedAtUnixMicro int64  `protobuf:"varint,3,opt,name=created_at_unix_micro,json=createdAtUnixMicro,proto3" json:"created_at_unix_micro,omitempty"`
+	EndedAtUnixMicro   int64  `protobuf:"varint,4,opt,name=ended_at_unix_micro,json=endedAtUnixMicro,proto3" json:"ended_at_unix_micro,omitempty"`
+	// One for each element of Request.parties.
+	Parties       []*ImportedParty `protobuf:"bytes,5,rep,name=parties,proto3" json:"parties,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Import) Reset() {
+	*x = Import{}
+	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Import) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Import) ProtoMessage() {}
+
+func (x *Import) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Import.ProtoReflect.Descriptor instead.
+func (*Import) Descriptor() ([]byte, []int) {
+	return file_internal_domain_envelope_envelope_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Import) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Import) GetStatus() Status {
+	if x != nil {
+		return x.Status
+	}
+	return Status_STATUS_SENT
+}
+
+func (x *Import) GetCreatedAtUnixMicro() int64 {
+	if x != nil {
+		return x.CreatedAtUnixMicro
+	}
+	return 0
+}
+
+func (x *Import) GetEndedAtUnixMicro() int64 {
+	if x != nil {
+		return x.EndedAtUnixMicro
+	}
+	return 0
+}
+
+func (x *Import) GetParties() []*ImportedParty {
+	if x != nil {
+		return x.Parties
+	}
+	return nil
+}
+
+// Request is a validated create, import or action. It is the part of a step that the client determines.
 type Request struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Type    StepType               `protobuf:"varint,1,opt,name=type,proto3,enum=serafin.envelope.v1.StepType" json:"type,omitempty"`
@@ -460,6 +654,8 @@ type Request struct {
 	SealMode           SealMode `protobuf:"varint,13,opt,name=seal_mode,json=sealMode,proto3,enum=serafin.envelope.v1.SealMode" json:"seal_mode,omitempty"`
 	// The request is a row of a bulk send, whose public id is request_id.
 	IsBulk bool `protobuf:"varint,14,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// Set exactly for an import.
+	Import *Import `protobuf:"bytes,550,opt,name=import,proto3" json:"import,omitempty"`
 	// For a reassign.
 	Name          string `protobuf:"bytes,15,opt,name=name,proto3" json:"name,omitempty"`
 	Email         string `protobuf:"bytes,16,opt,name=email,proto3" json:"email,omitempty"`
@@ -469,7 +665,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[3]
+	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +677,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[3]
+	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +690,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_domain_envelope_envelope_proto_rawDescGZIP(), []int{3}
+	return file_internal_domain_envelope_envelope_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetType() StepType {
@@ -595,6 +791,13 @@ func (x *Request) GetIsBulk() bool {
 	return false
 }
 
+func (x *Request) GetImport() *Import {
+	if x != nil {
+		return x.Import
+	}
+	return nil
+}
+
 func (x *Request) GetName() string {
 	if x != nil {
 		return x.Name
@@ -621,7 +824,7 @@ type Step struct {
 	Hash         []byte `protobuf:"bytes,6,opt,name=hash,proto3" json:"hash,omitempty"`
 	// The status of the envelope after the step.
 	Status Status `protobuf:"varint,7,opt,name=status,proto3,enum=serafin.envelope.v1.Status" json:"status,omitempty"`
-	// The compact JWS, on the step that completes the envelope.
+	// The compact JWS, on an import and on the step that completes the envelope.
 	Seal          string `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -629,7 +832,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[4]
+	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +844,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[4]
+	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +857,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_domain_envelope_envelope_proto_rawDescGZIP(), []int{4}
+	return file_internal_domain_envelope_envelope_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Step) GetRequest() *Request {
@@ -729,13 +932,14 @@ type Summary struct {
 	ExpiresAtUnixMicro  int64    `protobuf:"varint,9,opt,name=expires_at_unix_micro,json=expiresAtUnixMicro,proto3" json:"expires_at_unix_micro,omitempty"`
 	SealMode            SealMode `protobuf:"varint,10,opt,name=seal_mode,json=sealMode,proto3,enum=serafin.envelope.v1.SealMode" json:"seal_mode,omitempty"`
 	BulkSendId          []byte   `protobuf:"bytes,11,opt,name=bulk_send_id,json=bulkSendId,proto3" json:"bulk_send_id,omitempty"`
+	Import              *Import  `protobuf:"bytes,550,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[5]
+	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +951,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[5]
+	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +964,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_domain_envelope_envelope_proto_rawDescGZIP(), []int{5}
+	return file_internal_domain_envelope_envelope_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Summary) GetVersion() uint32 {
@@ -840,6 +1044,13 @@ func (x *Summary) GetBulkSendId() []byte {
 	return nil
 }
 
+func (x *Summary) GetImport() *Import {
+	if x != nil {
+		return x.Import
+	}
+	return nil
+}
+
 // Limits holds the limits that depend on an envelope's state. The constants of the same names describe them.
 type Limits struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -853,7 +1064,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[6]
+	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +1076,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[6]
+	mi := &file_internal_domain_envelope_envelope_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1089,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_internal_domain_envelope_envelope_proto_rawDescGZIP(), []int{6}
+	return file_internal_domain_envelope_envelope_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Limits) GetMaxStepCount() uint32 {
@@ -926,7 +1137,16 @@ const file_internal_domain_envelope_envelope_proto_rawDesc = "" +
 	"\x05order\x18\x05 \x01(\rR\x05order\"7\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x96\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"{\n" +
+	"\rImportedParty\x12;\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2!.serafin.envelope.v1.PartyOutcomeR\aoutcome\x12-\n" +
+	"\x13acted_at_unix_micro\x18\x02 \x01(\x03R\x10actedAtUnixMicro\"\xf5\x01\n" +
+	"\x06Import\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x123\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x1b.serafin.envelope.v1.StatusR\x06status\x121\n" +
+	"\x15created_at_unix_micro\x18\x03 \x01(\x03R\x12createdAtUnixMicro\x12-\n" +
+	"\x13ended_at_unix_micro\x18\x04 \x01(\x03R\x10endedAtUnixMicro\x12<\n" +
+	"\aparties\x18\x05 \x03(\v2\".serafin.envelope.v1.ImportedPartyR\aparties\"\xcc\x05\n" +
 	"\aRequest\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.serafin.envelope.v1.StepTypeR\x04type\x12\x19\n" +
 	"\bparty_id\x18\x02 \x01(\tR\apartyId\x12/\n" +
@@ -944,7 +1164,8 @@ const file_internal_domain_envelope_envelope_proto_rawDesc = "" +
 	"externalId\x121\n" +
 	"\x15expires_at_unix_micro\x18\f \x01(\x03R\x12expiresAtUnixMicro\x12:\n" +
 	"\tseal_mode\x18\r \x01(\x0e2\x1d.serafin.envelope.v1.SealModeR\bsealMode\x12\x17\n" +
-	"\ais_bulk\x18\x0e \x01(\bR\x06isBulk\x12\x12\n" +
+	"\ais_bulk\x18\x0e \x01(\bR\x06isBulk\x124\n" +
+	"\x06import\x18\xa6\x04 \x01(\v2\x1b.serafin.envelope.v1.ImportR\x06import\x12\x12\n" +
 	"\x04name\x18\x0f \x01(\tR\x04name\x12\x14\n" +
 	"\x05email\x18\x10 \x01(\tR\x05emailB\x13\n" +
 	"\x11_expected_version\"\x96\x02\n" +
@@ -956,7 +1177,7 @@ const file_internal_domain_envelope_envelope_proto_rawDesc = "" +
 	"\rprevious_hash\x18\x05 \x01(\fR\fpreviousHash\x12\x12\n" +
 	"\x04hash\x18\x06 \x01(\fR\x04hash\x123\n" +
 	"\x06status\x18\a \x01(\x0e2\x1b.serafin.envelope.v1.StatusR\x06status\x12\x12\n" +
-	"\x04seal\x18\b \x01(\tR\x04seal\"\xe7\x03\n" +
+	"\x04seal\x18\b \x01(\tR\x04seal\"\x9d\x04\n" +
 	"\aSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1b.serafin.envelope.v1.StatusR\x06status\x12\x14\n" +
@@ -971,12 +1192,13 @@ const file_internal_domain_envelope_envelope_proto_rawDesc = "" +
 	"\tseal_mode\x18\n" +
 	" \x01(\x0e2\x1d.serafin.envelope.v1.SealModeR\bsealMode\x12 \n" +
 	"\fbulk_send_id\x18\v \x01(\fR\n" +
-	"bulkSendId\"\xa2\x01\n" +
+	"bulkSendId\x124\n" +
+	"\x06import\x18\xa6\x04 \x01(\v2\x1b.serafin.envelope.v1.ImportR\x06import\"\xa2\x01\n" +
 	"\x06Limits\x12$\n" +
 	"\x0emax_step_count\x18\x01 \x01(\rR\fmaxStepCount\x12(\n" +
 	"\x10max_view_version\x18\x02 \x01(\rR\x0emaxViewVersion\x12\"\n" +
 	"\rmax_view_size\x18\x03 \x01(\rR\vmaxViewSize\x12$\n" +
-	"\x0emax_file_count\x18\x04 \x01(\rR\fmaxFileCount*\xe7\x01\n" +
+	"\x0emax_file_count\x18\x04 \x01(\rR\fmaxFileCount*\xfd\x01\n" +
 	"\bStepType\x12\x19\n" +
 	"\x15STEP_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STEP_TYPE_CREATE\x10\x01\x12\x12\n" +
@@ -987,7 +1209,9 @@ const file_internal_domain_envelope_envelope_proto_rawDesc = "" +
 	"\x0eSTEP_TYPE_VOID\x10\x06\x12\x16\n" +
 	"\x12STEP_TYPE_REASSIGN\x10\a\x12\x12\n" +
 	"\x0eSTEP_TYPE_SEAL\x10\b\x12\x14\n" +
-	"\x10STEP_TYPE_EXPIRE\x10\t*7\n" +
+	"\x10STEP_TYPE_EXPIRE\x10\t\x12\x14\n" +
+	"\x10STEP_TYPE_IMPORT\x10\n" +
+	"*7\n" +
 	"\x04Role\x12\x0f\n" +
 	"\vROLE_SIGNER\x10\x00\x12\x11\n" +
 	"\rROLE_APPROVER\x10\x01\x12\v\n" +
@@ -1001,7 +1225,14 @@ const file_internal_domain_envelope_envelope_proto_rawDesc = "" +
 	"\x14STATUS_AWAITING_SEAL\x10\x05*9\n" +
 	"\bSealMode\x12\x17\n" +
 	"\x13SEAL_MODE_AUTOMATIC\x10\x00\x12\x14\n" +
-	"\x10SEAL_MODE_MANUAL\x10\x01B0Z.serafin.example/store/internal/domain/envelopeb\x06proto3"
+	"\x10SEAL_MODE_MANUAL\x10\x01*\xb4\x01\n" +
+	"\fPartyOutcome\x12\x1d\n" +
+	"\x19PARTY_OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15PARTY_OUTCOME_WAITING\x10\x01\x12\x18\n" +
+	"\x14PARTY_OUTCOME_SIGNED\x10\x02\x12\x1a\n" +
+	"\x16PARTY_OUTCOME_APPROVED\x10\x03\x12\x1a\n" +
+	"\x16PARTY_OUTCOME_DECLINED\x10\x04\x12\x18\n" +
+	"\x14PARTY_OUTCOME_COPIED\x10\x05B0Z.serafin.example/store/internal/domain/envelopeb\x06proto3"
 
 var (
 	file_internal_domain_envelope_envelope_proto_rawDescOnce sync.Once
@@ -1015,38 +1246,46 @@ func file_internal_domain_envelope_envelope_proto_rawDescGZIP() []byte {
 	return file_internal_domain_envelope_envelope_proto_rawDescData
 }
 
-var file_internal_domain_envelope_envelope_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_domain_envelope_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_domain_envelope_envelope_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_internal_domain_envelope_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_domain_envelope_envelope_proto_goTypes = []any{
 	(StepType)(0),         // 0: serafin.envelope.v1.StepType
 	(Role)(0),             // 1: serafin.envelope.v1.Role
 	(Status)(0),           // 2: serafin.envelope.v1.Status
 	(SealMode)(0),         // 3: serafin.envelope.v1.SealMode
-	(*File)(nil),          // 4: serafin.envelope.v1.File
-	(*Party)(nil),         // 5: serafin.envelope.v1.Party
-	(*MetadataEntry)(nil), // 6: serafin.envelope.v1.MetadataEntry
-	(*Request)(nil),       // 7: serafin.envelope.v1.Request
-	(*Step)(nil),          // 8: serafin.envelope.v1.Step
-	(*Summary)(nil),       // 9: serafin.envelope.v1.Summary
-	(*Limits)(nil),        // 10: serafin.envelope.v1.Limits
+	(PartyOutcome)(0),     // 4: serafin.envelope.v1.PartyOutcome
+	(*File)(nil),          // 5: serafin.envelope.v1.File
+	(*Party)(nil),         // 6: serafin.envelope.v1.Party
+	(*MetadataEntry)(nil), // 7: serafin.envelope.v1.MetadataEntry
+	(*ImportedParty)(nil), // 8: serafin.envelope.v1.ImportedParty
+	(*Import)(nil),        // 9: serafin.envelope.v1.Import
+	(*Request)(nil),       // 10: serafin.envelope.v1.Request
+	(*Step)(nil),          // 11: serafin.envelope.v1.Step
+	(*Summary)(nil),       // 12: serafin.envelope.v1.Summary
+	(*Limits)(nil),        // 13: serafin.envelope.v1.Limits
 }
 var file_internal_domain_envelope_envelope_proto_depIdxs = []int32{
 	1,  // 0: serafin.envelope.v1.Party.role:type_name -> serafin.envelope.v1.Role
-	0,  // 1: serafin.envelope.v1.Request.type:type_name -> serafin.envelope.v1.StepType
-	4,  // 2: serafin.envelope.v1.Request.files:type_name -> serafin.envelope.v1.File
-	6,  // 3: serafin.envelope.v1.Request.metadata:type_name -> serafin.envelope.v1.MetadataEntry
-	5,  // 4: serafin.envelope.v1.Request.parties:type_name -> serafin.envelope.v1.Party
-	3,  // 5: serafin.envelope.v1.Request.seal_mode:type_name -> serafin.envelope.v1.SealMode
-	7,  // 6: serafin.envelope.v1.Step.request:type_name -> serafin.envelope.v1.Request
-	2,  // 7: serafin.envelope.v1.Step.status:type_name -> serafin.envelope.v1.Status
-	2,  // 8: serafin.envelope.v1.Summary.status:type_name -> serafin.envelope.v1.Status
-	5,  // 9: serafin.envelope.v1.Summary.parties:type_name -> serafin.envelope.v1.Party
-	3,  // 10: serafin.envelope.v1.Summary.seal_mode:type_name -> serafin.envelope.v1.SealMode
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 1: serafin.envelope.v1.ImportedParty.outcome:type_name -> serafin.envelope.v1.PartyOutcome
+	2,  // 2: serafin.envelope.v1.Import.status:type_name -> serafin.envelope.v1.Status
+	8,  // 3: serafin.envelope.v1.Import.parties:type_name -> serafin.envelope.v1.ImportedParty
+	0,  // 4: serafin.envelope.v1.Request.type:type_name -> serafin.envelope.v1.StepType
+	5,  // 5: serafin.envelope.v1.Request.files:type_name -> serafin.envelope.v1.File
+	7,  // 6: serafin.envelope.v1.Request.metadata:type_name -> serafin.envelope.v1.MetadataEntry
+	6,  // 7: serafin.envelope.v1.Request.parties:type_name -> serafin.envelope.v1.Party
+	3,  // 8: serafin.envelope.v1.Request.seal_mode:type_name -> serafin.envelope.v1.SealMode
+	9,  // 9: serafin.envelope.v1.Request.import:type_name -> serafin.envelope.v1.Import
+	10, // 10: serafin.envelope.v1.Step.request:type_name -> serafin.envelope.v1.Request
+	2,  // 11: serafin.envelope.v1.Step.status:type_name -> serafin.envelope.v1.Status
+	2,  // 12: serafin.envelope.v1.Summary.status:type_name -> serafin.envelope.v1.Status
+	6,  // 13: serafin.envelope.v1.Summary.parties:type_name -> serafin.envelope.v1.Party
+	3,  // 14: serafin.envelope.v1.Summary.seal_mode:type_name -> serafin.envelope.v1.SealMode
+	9,  // 15: serafin.envelope.v1.Summary.import:type_name -> serafin.envelope.v1.Import
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_domain_envelope_envelope_proto_init() }
@@ -1054,14 +1293,14 @@ func file_internal_domain_envelope_envelope_proto_init() {
 	if File_internal_domain_envelope_envelope_proto != nil {
 		return
 	}
-	file_internal_domain_envelope_envelope_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_domain_envelope_envelope_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_domain_envelope_envelope_proto_rawDesc), len(file_internal_domain_envelope_envelope_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   7,
+			NumEnums:      5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,7 +4,7 @@ import "slices"
 
 // The names in the public API, indexed by enum value. Step hashes depend on them.
 var (
-	stepTypeNames = []string{"", "create", "view", "sign", "approve", "decline", "void", "reassign", "seal", "expire"}
+	stepTypeNames = []string{"", "create", "view", "sign", "approve", "decline", "void", "reassign", "seal", "expire", "import"}
 	roleNames     = []string{"signer", "approver", "cc"}
 	statusNames   = []string{"sent", "completed", "declined", "voided", "expired", "awaiting_seal"}
 	sealModeNames = []string{"automatic", "manual"}
@@ -22,10 +22,10 @@ func (s Status) GetName() string { return statusNames[s] }
 // GetName returns the name of the mode in the public API.
 func (m SealMode) GetName() string { return sealModeNames[m] }
 
-// ParseActionType returns the step type with the given name. "create" and "expire" are not action types.
+// ParseActionType returns the step type with the given name. "create", "expire" and "import" are not action types.
 func ParseActionType(name string) (stepType StepType, ok bool) {
 	stepType = StepType(slices.Index(stepTypeNames, name))
-	return stepType, stepType > StepType_STEP_TYPE_CREATE && stepType != StepType_STEP_TYPE_EXPIRE
+	return stepType, stepType > StepType_STEP_TYPE_CREATE && stepType < StepType_STEP_TYPE_EXPIRE
 }
 
 // ParseRole returns the role with the given name.

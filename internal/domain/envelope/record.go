@@ -10,7 +10,7 @@ func AppendRecordJSON(buffer []byte, id ids.EnvelopeID, homeSite ids.Site, steps
 // StreamRecordJSON is AppendRecordJSON, except that after each step it continues with the buffer that flushBuffer returns.
 func StreamRecordJSON(buffer []byte, id ids.EnvelopeID, homeSite ids.Site, steps []*Step, flushBuffer func([]byte) []byte) []byte {
 	create, last := steps[0].Request, steps[len(steps)-1]
-	state := State{routing: newRouting(create.Parties), version: last.Version, status: last.Status}
+	state := State{routing: newRouting(create), version: last.Version, status: last.Status}
 	var reassignments []*Request
 	for _, step := range steps[1:] {
 		state.routing.applyAction(step.Request)
@@ -30,7 +30,10 @@ func StreamRecordJSON(buffer []byte, id ids.EnvelopeID, homeSite ids.Site, steps
 		buffer = flushBuffer(appendStep(appendSeparator(buffer, index), step, step.Hash))
 	}
 	buffer = append(buffer, ']')
-	if last.Seal != "" {
+	if create.IsImport() {
+		// The member seal means that the parties signed here.
+		buffer = appendString(append(buffer, `,"import_seal":`...), last.Seal)
+	} else if last.Seal != "" {
 		buffer = appendString(append(buffer, `,"seal":`...), last.Seal)
 	}
 	return append(buffer, '}')

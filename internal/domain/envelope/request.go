@@ -42,6 +42,8 @@ func (r *Request) Validate() *problem.Error {
 			return err
 		}
 		return ValidateDocuments(r.Files, r.SealMode)
+	case r.IsImport():
+		return r.validateImport()
 	case r.Type == StepType_STEP_TYPE_UNSPECIFIED:
 		return problem.Permanentf(problem.InvalidRequest, "type is required")
 	case !r.Type.requiresParty() && r.PartyId != "":

@@ -46,12 +46,14 @@ type routing struct {
 	formerAddresses *formerAddress
 }
 
-func newRouting(parties []*Party) routing {
+func newRouting(create *Request) routing {
+	parties := create.Parties
 	r := routing{parties: make([]partyRoute, len(parties))}
 	for index, party := range parties {
 		// The id may point into a larger buffer, which the routing must not retain.
 		r.parties[index] = partyRoute{id: strings.Clone(party.Id), role: party.Role, order: party.Order, emailTerm: getEmailTerm(party.Email)}
 	}
+	r.applyImport(create.Import)
 	r.updateTurn()
 	return r
 }

@@ -65,9 +65,22 @@ func newKeySealer(key jose.JSONWebKey) (*Sealer, error) {
 	return &Sealer{keyID: key.KeyID, privateKey: privateKey, encodedHeader: base64.RawURLEncoding.EncodeToString(header) + "."}, nil
 }
 
-// SealStep sets the seal of a step that completes its envelope, and leaves any other step unchanged.
+func (s *Step) requiresSeal() bool {
+	return s.Status == Status_STATUS_COMPLETED || s.Request.IsImport()
+}
+
+// getHashClaimName returns the member of a seal's payload that holds the step's hash. An import has its own, so
+// that a verifier which expects signatures made here rejects its seal.
+func (s *Step) getHashClaimName() string {
+	if s.Request.IsImport() {
+		return "import_hash"
+	}
+	return "step_hash"
+}
+
+// SealStep sets the seal of an import or of a step that completes its envelope, and leaves any other step unchanged.
 func (s *Sealer) SealStep(id ids.EnvelopeID, step *Step) {
-	if step.Status == Status_STATUS_COMPLETED {
+	if step.requiresSeal() {
 		step.Seal = s.signStep(id, step)
 	}
 }
@@ -75,7 +88,7 @@ func (s *Sealer) SealStep(id ids.EnvelopeID, step *Step) {
 // signStep returns the compact JWS (RFC 7515) over the envelope's id and the step's hash and version.
 func (s *Sealer) signStep(id ids.EnvelopeID, step *Step) string {
 	payload := appendString(append(make([]byte, 0, payloadCapacity), `{"envelope_id":`...), id.String())
-	payload = appendHex(append(payload, `,"step_hash":`...), step.Hash)
+	payload = appendHex(append(appendString(append(payload, ','), step.getHashClaimName()), ':'), step.Hash)
 	payload = strconv.AppendUint(append(payload, `,"version":`...), uint64(step.Version), 10)
 	payload = append(payload, '}')
 

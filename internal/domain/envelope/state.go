@@ -44,7 +44,7 @@ func (s *State) IsTerminal() bool { return s.status.IsTerminal() }
 // IsTerminal reports whether an envelope with this status accepts no further step.
 func (s Status) IsTerminal() bool { return s != Status_STATUS_SENT && s != Status_STATUS_AWAITING_SEAL }
 
-// GetCreateTime returns the time of step 1 in Unix microseconds.
+// GetCreateTime returns the time of step 1, or the original created_at of an import, in Unix microseconds.
 func (s *State) GetCreateTime() int64 { return s.createTimeMicro }
 
 // GetLastTime returns the time of the last step in Unix microseconds.
@@ -89,7 +89,7 @@ func (s *State) AppendPendingIndexes(indexes []uint8) []uint8 {
 // CheckRequest returns nil if request, which has passed Validate, can be the next step. It does not
 // consider the time; see IsExpiryDue. Nil limits are those of clusterversion.Initial.
 func (s *State) CheckRequest(request *Request, limits *Limits) *problem.Error {
-	isCreate := request.Type == StepType_STEP_TYPE_CREATE
+	isCreate := request.Type.CreatesEnvelope()
 	switch {
 	case isCreate && s.version == 0:
 		return nil
@@ -206,7 +206,7 @@ func (s *State) BuildUnsealedStep(id ids.EnvelopeID, request *Request, site ids.
 		step.TimeUnixMicro = max(step.TimeUnixMicro, s.expiresAtMicro)
 	}
 	step.Site = uint32(site)
-	step.Status = s.getStatusAfter(request.Type)
+	step.Status = s.getStatusAfter(request)
 	step.PreviousHash = storage.previousHash[:]
 	storage.hash = computeStepHash(step)
 	step.Hash = storage.hash[:]
@@ -218,12 +218,15 @@ func computeFirstHash(id ids.EnvelopeID) ids.Hash { return sha256.Sum256([]byte(
 
 // IsCompletedBy reports whether a request that CheckRequest has accepted would seal the envelope.
 func (s *State) IsCompletedBy(request *Request) bool {
-	return s.getStatusAfter(request.Type) == Status_STATUS_COMPLETED
+	return s.getStatusAfter(request) == Status_STATUS_COMPLETED
 }
 
-func (s *State) getStatusAfter(stepType StepType) Status {
+func (s *State) getStatusAfter(request *Request) Status {
+	stepType := request.Type
 	isLastTurn := stepType.requiresTurn() && s.routing.unfinishedCount == 1
 	switch {
+	case stepType == StepType_STEP_TYPE_IMPORT:
+		return request.Import.GetStatus()
 	case stepType == StepType_STEP_TYPE_EXPIRE:
 		return Status_STATUS_EXPIRED
 	case stepType == StepType_STEP_TYPE_VOID:
@@ -252,14 +255,17 @@ func (s *State) ApplyStep(step *Step) error {
 		return fmt.Errorf("step %d has previous_hash %x, expected %s", step.Version, step.PreviousHash, s.lastHash)
 	case len(step.Hash) != len(s.lastHash):
 		return fmt.Errorf("step %d has a hash of %d bytes, expected %d", step.Version, len(step.Hash), len(s.lastHash))
-	case request == nil || (request.Type == StepType_STEP_TYPE_CREATE) != (s.version == 0):
+	case request == nil || request.Type.CreatesEnvelope() != (s.version == 0):
 		return fmt.Errorf("step %d cannot have type %s", step.Version, request.GetType())
 	case len(request.Parties) > MaxPartyCount:
 		return fmt.Errorf("step %d has %d parties; the limit is %d", step.Version, len(request.Parties), MaxPartyCount)
 	}
+	if err := request.checkImportShape(); err != nil {
+		return fmt.Errorf("step %d: %w", step.Version, err)
+	}
 	if s.version == 0 {
-		s.routing, s.fixedTerms = newRouting(request.Parties), listFixedTerms(request)
-		s.createTimeMicro, s.expiresAtMicro = step.TimeUnixMicro, request.ExpiresAtUnixMicro
+		s.routing, s.fixedTerms = newRouting(request), listFixedTerms(request)
+		s.createTimeMicro, s.expiresAtMicro = cmp.Or(request.Import.GetCreatedAtUnixMicro(), step.TimeUnixMicro), request.ExpiresAtUnixMicro
 		s.sealMode, s.externalID = request.SealMode, strings.Clone(request.ExternalId)
 	} else if !s.routing.applyAction(request) {
 		return fmt.Errorf("step %d has a party_id that is not a party of the envelope", step.Version)

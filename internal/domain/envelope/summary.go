@@ -13,7 +13,7 @@ func (s *State) BuildSummary(create *Request, reassignments []*Request) *Summary
 	summary := &Summary{
 		Version: s.version, Status: s.status, Title: create.Title, Parties: create.Parties,
 		CreateTimeUnixMicro: s.createTimeMicro, UpdateTimeUnixMicro: s.lastTimeMicro,
-		ExternalId: create.ExternalId, ExpiresAtUnixMicro: create.ExpiresAtUnixMicro, SealMode: create.SealMode,
+		ExternalId: create.ExternalId, ExpiresAtUnixMicro: create.ExpiresAtUnixMicro, SealMode: create.SealMode, Import: create.Import,
 	}
 	if create.IsBulk {
 		summary.BulkSendId = create.RequestId
@@ -65,7 +65,7 @@ func appendDescription(buffer []byte, summary *Summary) []byte {
 	if summary.SealMode != SealMode_SEAL_MODE_AUTOMATIC {
 		buffer = appendString(append(buffer, `,"seal_mode":`...), summary.SealMode.GetName())
 	}
-	buffer = append(buffer, `,"parties":[`...)
+	buffer = append(appendImport(buffer, summary.Import, summary.Parties), `,"parties":[`...)
 	for index, party := range summary.Parties {
 		buffer = appendPartyMembers(append(appendSeparator(buffer, index), '{'), party)
 		buffer = append(appendString(append(buffer, `,"status":`...), summary.PartyStatuses[index]), '}')

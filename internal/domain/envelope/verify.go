@@ -25,10 +25,10 @@ func VerifyChain(id ids.EnvelopeID, steps []*Step, sealKeys jose.JSONWebKeySet) 
 			return index, fmt.Errorf("step %d has site %d and previous_hash %x, which do not fit envelope %s", step.Version, step.Site, step.PreviousHash, id)
 		}
 		// The step is hashed as it is, because a program with other rules may have built it.
-		if hash, status := computeStepHash(step), before.getStatusAfter(step.Request.Type); ids.Hash(step.Hash) != hash || step.Status != status {
+		if hash, status := computeStepHash(step), before.getStatusAfter(step.Request); ids.Hash(step.Hash) != hash || step.Status != status {
 			return index, fmt.Errorf("step %d has hash %x and status %s, expected %s and %s", step.Version, step.Hash, step.Status, hash, status)
 		}
-		if step.Status == Status_STATUS_COMPLETED || step.Seal != "" {
+		if step.requiresSeal() || step.Seal != "" {
 			if err := verifySeal(id, step, sealKeys); err != nil {
 				return index, fmt.Errorf("seal of step %d: %w", step.Version, err)
 			}
@@ -48,15 +48,12 @@ func verifySeal(id ids.EnvelopeID, step *Step, sealKeys jose.JSONWebKeySet) erro
 			return err
 		}
 	}
-	var claims struct {
-		EnvelopeID string `json:"envelope_id"`
-		StepHash   string `json:"step_hash"`
-	}
+	var claims map[string]any
 	if err := json.Unmarshal(signature.UnsafePayloadWithoutVerification(), &claims); err != nil {
 		return err
 	}
-	if claims.EnvelopeID != id.String() || claims.StepHash != hex.EncodeToString(step.Hash) {
-		return fmt.Errorf("it covers step %.64q of envelope %.40q", claims.StepHash, claims.EnvelopeID)
+	if name := step.getHashClaimName(); claims["envelope_id"] != id.String() || claims[name] != hex.EncodeToString(step.Hash) {
+		return fmt.Errorf("it has %s %.64v and envelope_id %.40v", name, claims[name], claims["envelope_id"])
 	}
 	return nil
 }

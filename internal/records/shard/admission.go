@@ -48,7 +48,7 @@ func (c *confirmer) isInDoubt(o *operation) bool {
 	if target != nil {
 		return protocol.IsInDoubt(target.getBirth(), target.state.IsTerminal() || target.isPurged)
 	}
-	if o.IsStrictRepeat && (protocol.IsInDoubt(crosssite.Birth{Origin: ids.SiteA}, false) || protocol.IsInDoubt(crosssite.Birth{Origin: ids.SiteB}, false)) {
+	if (o.IsStrictRepeat || o.Request.IsImport()) && (protocol.IsInDoubt(crosssite.Birth{Origin: ids.SiteA}, false) || protocol.IsInDoubt(crosssite.Birth{Origin: ids.SiteB}, false)) {
 		// The key may belong to a forgotten create.
 		return true
 	}

@@ -37,7 +37,7 @@ type writeDecision struct {
 }
 
 func isCreate(request *envelope.Request) bool {
-	return request.GetType() == envelope.StepType_STEP_TYPE_CREATE
+	return request.GetType().CreatesEnvelope()
 }
 
 // decideWrite judges a request against the current state. The leader calls it before it proposes, and

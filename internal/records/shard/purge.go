@@ -119,6 +119,8 @@ func (e *operationEvaluator) evaluatePurge(o *operation) {
 		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot confirm the purge", e.machine.getPeerSite()))
 	case e.protocol.GetHome(target.getBirth()) != e.machine.options.Site:
 		e.forwarder.forwardOperation(o)
+	case e.operations.awaitCreate(o, target):
+		// An import is terminal while it can still be withdrawn.
 	case !e.machine.canAppendPurge(target):
 		e.operations.parkOperation(o)
 	case o.IsDryRun:

@@ -66,7 +66,7 @@ func (c *call) computeDemand() admission.Demand {
 		demand.RecordBytes = demand.BodyBytes
 	}
 	switch pattern {
-	case envelopesPattern:
+	case envelopesPattern, importsPattern, importDryRunPattern:
 		demand.Class = admission.ClassCreate
 	case bulkSendsPattern:
 		demand.Class = admission.ClassBulk

@@ -79,7 +79,7 @@ func (c *call) runAudited(audit *Audit, handle func(*call) error) (err error) {
 			return err
 		}
 	}
-	if c.audit.finish, err = c.AuditLog.BeginOperation(c.ctx, c.audit.record, audit.IsBulk); err != nil {
+	if c.audit.finish, err = c.AuditLog.BeginOperation(c.ctx, c.audit.record, auditlog.BeginOptions{IsShared: audit.IsBulk, AllowsSingleSite: audit.AllowsSingleSite}); err != nil {
 		return err
 	}
 	if !audit.IsBulk {

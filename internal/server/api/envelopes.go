@@ -12,15 +12,17 @@ import (
 	"serafin.example/store/internal/domain/storeapi"
 )
 
-// requestParser is parseCreate or parseAction.
+// requestParser is parseCreate, parseImport or parseAction.
 type requestParser func(data []byte) (*envelope.Request, error)
 
-func (c *call) createEnvelope() error {
+func (c *call) createEnvelope() error { return c.submitCreate(parseCreate) }
+
+func (c *call) submitCreate(parse requestParser) error {
 	peerAttempt, err := parseOtherSiteHeader(c.exchange)
 	if err != nil {
 		return err
 	}
-	request, staged, err := c.readEnvelopeRequest(ids.EnvelopeKey{}, parseCreate)
+	request, staged, err := c.readEnvelopeRequest(ids.EnvelopeKey{}, parse)
 	if err != nil {
 		return err
 	}
@@ -31,7 +33,7 @@ func (c *call) createEnvelope() error {
 	c.hasSubmittedWrite = true
 	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, staged, storeapi.WriteOptions{PeerAttempt: peerAttempt, IncludesRecord: c.includesRecord()})
 	if err != nil {
-		return err
+		return explainReusedKey(request, err)
 	}
 	c.exchange.AddHeader("Location", "/v1/envelopes/"+receipt.EnvelopeID.String())
 	c.writeReceipt(http.StatusCreated, receipt)

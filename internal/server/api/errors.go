@@ -85,7 +85,7 @@ func (c *call) newProblemDocument(err error) problemDocument {
 
 // isEnvelopeWrite judges by the path, because a starting node has no routes yet.
 func (c *call) isEnvelopeWrite() bool {
-	return c.request.Method == http.MethodPost && (strings.HasPrefix(c.request.Path, envelopesPattern) || c.request.Path == bulkSendsPattern)
+	return c.request.Method == http.MethodPost && (strings.HasPrefix(c.request.Path, envelopesPattern) || c.request.Path == bulkSendsPattern || c.request.Path == importsPattern)
 }
 
 func (d problemDocument) appendJSON(buffer []byte) []byte {

@@ -125,7 +125,19 @@ func (s *fakeStore) OpenFile(ctx context.Context, key ids.FileKey, _ ids.Envelop
 }
 
 func (s *fakeStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, options storeapi.WriteOptions) (storeapi.Receipt, error) {
-	return s.ApplyAction(ctx, newFakeKey(tenant, request, 0), request, staged, options)
+	key := newFakeKey(tenant, request, 0)
+	if options.IsDryRun {
+		err := s.runLocked(ctx, func() error {
+			if s.envelopes[key] == nil {
+				return problem.Errorf(problem.NotFound, "the key is unknown")
+			}
+			return nil
+		})
+		if err != nil {
+			return storeapi.Receipt{}, err
+		}
+	}
+	return s.ApplyAction(ctx, key, request, staged, options)
 }
 
 func newFakeKey(tenant ids.Tenant, request *envelope.Request, rowIndex int) ids.EnvelopeKey {

@@ -26,6 +26,9 @@ const (
 
 // setIdempotencyKey sets the key, which may be empty, and the request id that follows from it.
 func setIdempotencyKey(request *envelope.Request, key string) {
+	if key == "" && request.IsImport() {
+		key = deriveImportKey(request)
+	}
 	request.IdempotencyKey = key
 	if key == "" {
 		request.RequestId = make([]byte, digestLength)
@@ -76,6 +79,18 @@ func appendRequest(buffer []byte, request *envelope.Request) []byte {
 	for _, party := range request.Parties {
 		buffer = appendText(appendText(appendText(buffer, party.Id), party.Name), party.Email)
 		buffer = binary.AppendUvarint(append(buffer, byte(party.Role)), uint64(party.Order))
+	}
+	if request.IsImport() {
+		buffer = appendImport(buffer, request.Import)
+	}
+	return buffer
+}
+
+func appendImport(buffer []byte, original *envelope.Import) []byte {
+	buffer = append(appendText(buffer, original.Source), byte(original.Status))
+	buffer = binary.AppendVarint(binary.AppendVarint(buffer, original.CreatedAtUnixMicro), original.EndedAtUnixMicro)
+	for _, party := range original.Parties {
+		buffer = binary.AppendVarint(append(buffer, byte(party.Outcome)), party.ActedAtUnixMicro)
 	}
 	return buffer
 }

@@ -12,11 +12,11 @@ import (
 )
 
 func FuzzParseJSON(f *testing.F) {
-	for _, seed := range []string{fullCreateJSON, fullActionJSON, fullBulkJSON, `{"type":"void","metadata":{"\ud83d\ude00":"\u0000<"}}`} {
+	for _, seed := range []string{fullCreateJSON, fullActionJSON, fullBulkJSON, fullImportJSON, `{"type":"void","metadata":{"\ud83d\ude00":"\u0000<"}}`} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, parse := range []requestParser{parseCreate, parseAction, parseSharedRequest} {
+		for _, parse := range []requestParser{parseCreate, parseAction, parseImport, parseSharedRequest} {
 			request, err := parse(data)
 			if err != nil {
 				require.True(t, problem.HasCode(err, problem.InvalidRequest) || problem.HasCode(err, problem.TooLarge), err)

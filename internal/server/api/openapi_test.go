@@ -164,6 +164,9 @@ func TestServerMatchesDocument(t *testing.T) {
 	tenantRequests = append(tenantRequests, holds, hold, release)
 	eventsByForm := testRequest{"POST", "/v1/events", "cursor=now&limit=5&wait_seconds=0", headers{"Content-Type": "application/x-www-form-urlencoded"}}
 	tenantRequests = append(tenantRequests, eventsByForm)
+	imported := testRequest{"POST", importsPattern, fullImportJSON, asJSON}.withHeaders(headers{"Prefer": "return=representation"})
+	dryRun := imported.withPath(importDryRunPattern)
+	tenantRequests = append(tenantRequests, imported, dryRun)
 	checkAll := func(expectedStatus int, requests ...testRequest) {
 		for _, request := range requests {
 			c.checkExchange(request, expectedStatus)
@@ -175,6 +178,14 @@ func TestServerMatchesDocument(t *testing.T) {
 	}
 
 	checkAll(409, purge)
+	checkAll(200, dryRun)
+	checkAll(201, imported, asMultipart(imported))
+	checkAll(200, dryRun)
+	for _, request := range []testRequest{imported, dryRun} {
+		checkAll(400, request.withBody("{"))
+		checkAll(413, request.withBody(strings.Repeat(" ", maxJSONLength+1)))
+		checkAll(422, request.withBody(strings.Replace(fullImportJSON, "Lease", "Loan", 1)))
+	}
 	checkAll(204, hold)
 	checkAll(200, holds)
 	checkAll(409, release.withHeaders(headers{holdsRevisionHeaderName: "0"}))
@@ -225,7 +236,7 @@ func TestServerMatchesDocument(t *testing.T) {
 	for code, requests := range map[problem.Code][]testRequest{
 		problem.InvalidRequest:    {post},
 		problem.InvalidTransition: {mode, declare, accept},
-		problem.Purged:            {create, action, read, holds, hold, release},
+		problem.Purged:            {create, action, read, holds, hold, release, imported, dryRun},
 		problem.TooLarge:          {put, post, hold},
 		problem.Overloaded:        append([]testRequest{status}, tenantRequests...),
 		problem.Unavailable:       slices.Concat(tenantRequests, operatorRequests, []testRequest{status, readiness, {method: "OPTIONS", path: "/readyz"}}),

@@ -66,6 +66,10 @@ func parseRequest(data []byte, request *envelope.Request, readMember func(d *dec
 	if err != nil {
 		return nil, err
 	}
+	return completeRequest(request)
+}
+
+func completeRequest(request *envelope.Request) (*envelope.Request, error) {
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
@@ -151,29 +155,41 @@ func (d *decoder) readParties() (parties []*envelope.Party) {
 	return parties
 }
 
+func newDefaultParty() *envelope.Party {
+	return &envelope.Party{Role: envelope.Role_ROLE_SIGNER, Order: defaultOrder}
+}
+
 func (d *decoder) readParty() *envelope.Party {
-	party := &envelope.Party{Role: envelope.Role_ROLE_SIGNER, Order: defaultOrder}
+	party := newDefaultParty()
 	d.readObject(func(name []byte) {
-		switch string(name) {
-		case "id":
-			party.Id = string(d.readBytes())
-		case "name":
-			party.Name = d.readOptionalString()
-		case "email":
-			party.Email = d.readOptionalString()
-		case "role":
-			if !d.skipNull() {
-				party.Role = d.readRole()
-			}
-		case "order":
-			if !d.skipNull() {
-				party.Order = uint32(d.readInteger(math.MaxUint32))
-			}
-		default:
+		if !d.readPartyMember(party, name) {
 			d.rejectMember("id, name, email, role or order")
 		}
 	})
 	return party
+}
+
+// readPartyMember reads a member that the parties of a create and of an import have in common, or returns false.
+func (d *decoder) readPartyMember(party *envelope.Party, name []byte) bool {
+	switch string(name) {
+	case "id":
+		party.Id = string(d.readBytes())
+	case "name":
+		party.Name = d.readOptionalString()
+	case "email":
+		party.Email = d.readOptionalString()
+	case "role":
+		if !d.skipNull() {
+			party.Role = d.readRole()
+		}
+	case "order":
+		if !d.skipNull() {
+			party.Order = uint32(d.readInteger(math.MaxUint32))
+		}
+	default:
+		return false
+	}
+	return true
 }
 
 func (d *decoder) readRole() envelope.Role {

@@ -31,6 +31,8 @@ type Audit struct {
 	Describe func(*http.Request) (target, detail string, err error)
 	// IsBulk makes all requests of a token in one hour share a record, if their Describe gives the same result or is nil.
 	IsBulk bool
+	// AllowsSingleSite lets a tenant's operation run while the other site is unreachable, and so has neither it nor its record.
+	AllowsSingleSite bool
 	// check, unless nil, runs before the record is written. It can refuse or answer a request that would change nothing.
 	check func(*call) error
 }

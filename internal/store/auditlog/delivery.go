@@ -15,7 +15,7 @@ const deliveryRetryDelay = 2 * time.Second
 func (l *Log) beginSpooled(ctx context.Context, record Record) (FinishFunc, error) {
 	entry, firstAttempt := l.spool.beginRequest(record)
 	if entry == nil {
-		return l.beginReplicated(ctx, record)
+		return l.beginReplicated(ctx, record, true)
 	}
 	if firstAttempt != nil {
 		l.startWrite(func() { l.deliverEntry(entry) })

@@ -100,23 +100,31 @@ func waitBriefly(ctx context.Context, done <-chan struct{}) {
 // FinishFunc stores the outcome of an operation, if it can. It must be called once.
 type FinishFunc func(context.Context, Outcome)
 
+// BeginOptions relaxes the rules of BeginOperation.
+type BeginOptions struct {
+	// IsShared stores equal records of one hour once. Their outcome is Succeeded if that of any is.
+	IsShared bool
+	// AllowsSingleSite accepts a single_site receipt for a tenant's record.
+	AllowsSingleSite bool
+}
+
 // BeginOperation makes record durable, and the operation may run only if it succeeds. A tenant's record must reach both sites.
 // An operator's needs only this node's disk, because it may be for the repair of the shards.
-//
-// With isShared, equal records of one hour are stored once, and their outcome is Succeeded if that of any is.
-func (l *Log) BeginOperation(ctx context.Context, record Record, isShared bool) (FinishFunc, error) {
+func (l *Log) BeginOperation(ctx context.Context, record Record, options BeginOptions) (FinishFunc, error) {
 	record = l.completeRecord(record)
-	if isShared {
+	if options.IsShared {
 		if record.ID = deriveSharedID(record); l.completedIDs.Contains(record.ID) {
 			return func(context.Context, Outcome) {}, nil
 		}
 	}
-	begin := l.beginReplicated
-	if record.Tenant == "" {
-		begin = l.beginSpooled
+	begin := l.beginSpooled
+	if record.Tenant != "" {
+		begin = func(ctx context.Context, record Record) (FinishFunc, error) {
+			return l.beginReplicated(ctx, record, options.AllowsSingleSite)
+		}
 	}
 	finish, err := begin(ctx, record)
-	if err != nil || !isShared {
+	if err != nil || !options.IsShared {
 		return finish, err
 	}
 	return func(ctx context.Context, outcome Outcome) {
@@ -145,7 +153,7 @@ func deriveSharedID(r Record) string {
 	return base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(digest)
 }
 
-func (l *Log) beginReplicated(ctx context.Context, record Record) (FinishFunc, error) {
+func (l *Log) beginReplicated(ctx context.Context, record Record, allowsSingleSite bool) (FinishFunc, error) {
 	receipt, err := l.createEnvelope(ctx, record)
 	if err != nil {
 		return nil, err
@@ -153,7 +161,7 @@ func (l *Log) beginReplicated(ctx context.Context, record Record) (FinishFunc, e
 	finish := func(ctx context.Context, outcome Outcome) {
 		l.tryWrite(ctx, func(ctx context.Context) (storeapi.Receipt, error) { return l.appendOutcome(ctx, receipt, outcome) })
 	}
-	if record.Tenant != "" && receipt.Durability != storeapi.TwoSite {
+	if !allowsSingleSite && receipt.Durability != storeapi.TwoSite {
 		finish(ctx, Refused)
 		return nil, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot confirm the audit record", l.Node.GetSite().GetPeer())
 	}
