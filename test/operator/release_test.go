@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/buildinfo"
 	"serafin.example/store/test/markdownlinks"
 	"serafin.example/store/test/prerequisite"
 	"serafin.example/store/test/testcluster"
@@ -27,9 +28,9 @@ func runDemo(t *testing.T, executable string) {
 func TestReleaseArchiveRunsTheDemo(t *testing.T) {
 	t.Parallel()
 	testcluster.ReserveSlots(t, compilerSlotCount)
-	const version = "v0.0.1-test"
+	version, _, _ := strings.Cut(buildinfo.GetVersion(), "+")
 	output, name := command{directory: t.TempDir()}, "serafin-"+version+"-linux-"+runtime.GOARCH
-	command{directory: repositoryRoot, environment: []string{"VERSION=" + version}}.runProgram(t, "scripts/release", output.directory, runtime.GOARCH)
+	command{directory: repositoryRoot, environment: []string{"VERSION="}}.runProgram(t, "scripts/release", output.directory, runtime.GOARCH)
 	output.runProgram(t, "sha256sum", "--check", "SHA256SUMS")
 	output.runProgram(t, "tar", "-xzf", name+".tar.gz")
 	root := filepath.Join(output.directory, name)
