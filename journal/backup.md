@@ -23,12 +23,33 @@ Scans ignore finality. Each envelope that they name is read like a client's, so 
 | --- | --- | --- |
 | The 503 of a full restore must reach both sites and survive restarts | A signed key change, like the import of the seal keys | The site map, which a wipe loses; a flag in every shard |
 | A tombstone has no time, and `--purged-since` needs one | Read it from the purge's feed row | The time of the run, which would bring back earlier, intended purges |
-| A listing cannot show a deleted object | The checkpoint counts envelopes and policies | A second index of all objects |
 | A damaged repository must change nothing | Verify before the first change, which reads everything twice | Stopping halfway |
 | A long chain | One merge | Pieces, between which a completed envelope could expire |
 | Which files are shared | The client guesses | Asking the reference index, which knows only its shard |
 
-The counts do not reveal a deleted tombstone while its envelope still has a bundle, nor the reverse.
+## Deleted objects
+
+A listing cannot show a deleted object. The first design counted envelopes and policies in the checkpoint. An independent check then deleted a tombstone:
+`verify` passed, and a restore would have revived the purged envelope. A rolled-back hold or envelope also kept the counts.
+
+| Option | Verdict |
+| --- | --- |
+| More counts | Rejected: a rollback of one object changes none. |
+| A sum of the hashes of all names, per shard | Rejected: a killed run leaves the sum unknown, and computing it again from the listing would hide a deletion. It cannot name the object either. |
+| An index that replaces the listing, with one writer | Rejected: no timeout may break a lock, so a killed run would block the next one. |
+| **An inventory of names beside the listing** | Chosen. Sorted segments per shard, merged by size, and listed in the checkpoint. |
+
+The inventory needs no recovery after a crash. A run records each envelope that it visits, also one that it finds stored, and commits the records with the cursor.
+The next run starts from the same cursor, and so records what the killed one wrote. Each checkpoint is consistent by itself, so concurrent runs may overwrite each other's.
+Only the deletion of merged segments needs exclusion: a run does it when it holds the only lock.
+
+A bundle may be missing only if another contains its last step and a run is unfinished, or beside the mark `pruned`. That mark spares `prune` any write to the inventory.
+Policy names have a generation instead of a hash, because the inventory would keep the hash of a hold's name after its erasure.
+
+Writing the tests found two more faults of the kind. An empty object could stand for any mark, so each object now starts with its name. And `prune` deleted a needed shared file
+whose reference objects were lost, so it also reads the references from the inventory.
+
+One gap remains: an incremental run does not read the inventory. If a former branch of an envelope is deleted, and the envelope changes before any `verify`, the new record omits that branch.
 
 ## Speed
 

@@ -61,6 +61,7 @@ func newBackupExportCommand() *cobra.Command {
 	flags, selection := addBackupFlags(command), addSelectionFlags(command)
 	var options backup.ExportOptions
 	command.Flags().StringVarP(&options.OutputPath, "output", "o", "", "the new ZIP file of one envelope, or a directory for ENVELOPE.zip (default: the working directory)")
+	command.Flags().BoolVar(&options.SkipsDamage, "skip-damaged", false, "do not verify the repository first, and export whatever is intact")
 	stepHash := command.Flags().String("step", "", "export the branch that ends with this step hash, as named by a run that has found it replaced")
 	command.PreRunE = func(_ *cobra.Command, arguments []string) (err error) {
 		if options.Selection, err = selection.parseSelection(arguments); err != nil || *stepHash == "" {

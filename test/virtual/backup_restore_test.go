@@ -308,6 +308,7 @@ func TestDamagedRepositoryChangesNothingAndIsRepaired(t *testing.T) {
 			"flipped tombstone": flipBit("/tombstone"), "deleted tombstone": deleteObject("/tombstone"),
 			"flipped seal key": flipBit("seal-keys/"), "deleted seal key": deleteObject("seal-keys/"),
 			"flipped checkpoint": flipBit("checkpoint"), "deleted checkpoint": deleteObject("checkpoint"),
+			"flipped inventory": flipBit("inventory/"), "deleted inventory": deleteObject("inventory/"),
 			"flipped policy": flipBit("policies/"), "deleted policy": deleteObject("policies/"),
 		} {
 			applyDamage(damage)

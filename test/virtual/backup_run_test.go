@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/backup"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/server/diagnostics"
@@ -194,11 +194,8 @@ func TestPruneDeletesSharedFileWithItsLastEnvelope(t *testing.T) {
 		require.Len(t, f.findObjectKeys("/content"), 1)
 		require.Equal(t, map[backup.Outcome]int64{backup.OutcomePruned: 1, backup.OutcomeSharedFiles: 1}, purgeAndPrune(envelopeIDs[5:]))
 		require.Empty(t, f.findObjectKeys("roots/"))
-		require.Len(t, f.findEnvelopeObjectKeys(envelopeIDs[0]), 1, "only the tombstone must remain")
-		policy, err := f.repository.ReadPolicy(ctx, ids.NewEnvelopeKey(ids.NewTenant(testcluster.Tenant), selectEnvelopes(t, envelopeIDs[0]).EnvelopeIDs[0]))
-		require.NoError(t, err)
-		require.Empty(t, policy.Restrictions)
-		_, err = f.newSession(nil).ExportEnvelopes(ctx, backup.ExportOptions{Selection: selectEnvelopes(t, envelopeIDs[0]), OutputPath: s.Directory})
+		require.Regexp(t, `^\[\S+/pruned \S+/tombstone\]$`, fmt.Sprint(f.findObjectKeys(envelopeIDs[0][1:])), "no bundle or hold must remain")
+		_, err := f.newSession(nil).ExportEnvelopes(ctx, backup.ExportOptions{Selection: selectEnvelopes(t, envelopeIDs[0]), OutputPath: s.Directory})
 		require.ErrorContains(t, err, "only its tombstone")
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -24,7 +23,9 @@ const maxDownloadAttemptCount = 4
 // envelopeCopier copies single envelopes and policies from the cluster to the repository. It is safe for concurrent use.
 type envelopeCopier struct {
 	Session
-	progress    *progress
+	progress *progress
+	// recorder is set once the run has started.
+	recorder    *repository.Recorder
 	isRepair    bool
 	sealKeys    sealKeyCopier
 	sharing     *sharingDetector
@@ -32,7 +33,6 @@ type envelopeCopier struct {
 	// storedPolicies spares the repository a read for each shard's copy of a tenant's policy.
 	storedPolicies *lru.Cache[ids.EnvelopeKey, *custody.Policy]
 	policyMutexes  [maxActiveShardCount]syncutil.ChannelMutex
-	newPolicyCount atomic.Int64
 }
 
 func newEnvelopeCopier(session Session, progress *progress, sharing *sharingDetector, isRepair bool) *envelopeCopier {
@@ -47,16 +47,14 @@ func (c *envelopeCopier) copyPolicy(ctx context.Context, subject ids.EnvelopeKey
 	mutex.Lock()
 	defer mutex.Unlock()
 	stored, _ := c.storedPolicies.Get(subject)
-	if stored.Includes(live) {
+	if stored != nil && stored.Includes(live) {
 		return nil
 	}
-	isChanged, isNew, err := c.Repository.JoinPolicy(ctx, subject, live, c.isRepair)
+	entry, isChanged, err := c.Repository.JoinPolicy(ctx, subject, live, c.isRepair)
 	if err != nil {
 		return suggestRepair(err)
 	}
-	if isNew {
-		c.newPolicyCount.Add(1)
-	}
+	c.recorder.RecordPolicy(entry)
 	if c.storedPolicies.Add(subject, custody.Join(stored, live)); isChanged {
 		c.progress.countOutcome(OutcomePolicies)
 	}
@@ -73,12 +71,12 @@ func (c *envelopeCopier) readRecord(ctx context.Context, site ids.Site, key ids.
 }
 
 // copySteps takes an entry that was listed before record was read. It deletes a bundle only once one that contains it is stored.
-func (c *envelopeCopier) copySteps(ctx context.Context, site ids.Site, entry repository.Entry, record *backupapi.Record) error {
+func (c *envelopeCopier) copySteps(ctx context.Context, site ids.Site, entry *repository.Entry, record *backupapi.Record) error {
 	if entry.HasTombstone {
 		return errors.New("the repository has its tombstone, but the cluster serves it; purge it again, or use a new repository")
 	}
 	equal, contained, foreign := classifyBundles(entry.Bundles, record)
-	current, damaged, err := c.findIntactBundle(ctx, entry, equal)
+	current, damaged, err := c.findIntactBundle(ctx, *entry, equal)
 	if err == nil && current == nil {
 		current, err = c.storeBundleWithRetries(ctx, site, entry, record)
 	}
@@ -102,7 +100,10 @@ func (c *envelopeCopier) findIntactBundle(ctx context.Context, entry repository.
 		if !c.isRepair {
 			return &name, nil, nil
 		}
-		err := c.verifyBundle(ctx, entry, name, *c.sealKeys.stored.Load(), c.storedRoots)
+		roots, err := c.verifyBundleAndReferences(ctx, entry, name, *c.sealKeys.stored.Load(), c.storedRoots)
+		for _, root := range roots {
+			c.recorder.RecordRootReference(root.Key, entry.Key)
+		}
 		if !errors.Is(err, repository.ErrDamaged) {
 			return &name, damaged, err
 		}
@@ -113,12 +114,12 @@ func (c *envelopeCopier) findIntactBundle(ctx context.Context, entry repository.
 }
 
 // checkForeignBundles reports the steps that the cluster has lost. A restore still takes them unless the cluster has others in their place.
-func (c *envelopeCopier) checkForeignBundles(ctx context.Context, entry repository.Entry, names []repository.BundleName, live *backupapi.Record) (loss error) {
+func (c *envelopeCopier) checkForeignBundles(ctx context.Context, entry *repository.Entry, names []repository.BundleName, live *backupapi.Record) (loss error) {
 	for _, name := range names {
 		if name.IsSuperseded {
 			continue
 		}
-		stored, _, err := c.Repository.VerifyBundle(ctx, entry, name, *c.sealKeys.stored.Load())
+		stored, _, err := c.Repository.VerifyBundle(ctx, *entry, name, *c.sealKeys.stored.Load())
 		switch {
 		case repository.IsMissingObject(err):
 		case err != nil:
@@ -135,7 +136,7 @@ func (c *envelopeCopier) checkForeignBundles(ctx context.Context, entry reposito
 	return loss
 }
 
-func (c *envelopeCopier) storeBundleWithRetries(ctx context.Context, site ids.Site, entry repository.Entry, record *backupapi.Record) (*repository.BundleName, error) {
+func (c *envelopeCopier) storeBundleWithRetries(ctx context.Context, site ids.Site, entry *repository.Entry, record *backupapi.Record) (*repository.BundleName, error) {
 	for attemptCount := 1; ; attemptCount, site = attemptCount+1, site.GetPeer() {
 		name, err := c.storeBundle(ctx, site, entry, record)
 		if err == nil {
@@ -147,7 +148,7 @@ func (c *envelopeCopier) storeBundleWithRetries(ctx context.Context, site ids.Si
 	}
 }
 
-func (c *envelopeCopier) storeBundle(ctx context.Context, site ids.Site, entry repository.Entry, record *backupapi.Record) (bundle.Name, error) {
+func (c *envelopeCopier) storeBundle(ctx context.Context, site ids.Site, entry *repository.Entry, record *backupapi.Record) (bundle.Name, error) {
 	encoded, err := record.MarshalVT()
 	if err != nil {
 		return bundle.Name{}, err
@@ -180,6 +181,7 @@ func (c *envelopeCopier) storeSharedRoot(ctx context.Context, site ids.Site, key
 	if err := c.Repository.PutRootReference(ctx, root.Key, key); err != nil {
 		return err
 	}
+	c.recorder.RecordRootReference(root.Key, key)
 	storeOnce := func() error {
 		if isStored, err := c.isRootStored(ctx, root); isStored || err != nil {
 			return err

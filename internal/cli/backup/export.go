@@ -27,6 +27,8 @@ type ExportOptions struct {
 	OutputPath string
 	// StepHash, unless zero, selects the branch that ends with that step instead of the newest.
 	StepHash ids.Hash
+	// SkipsDamage exports what is intact. Otherwise all selected objects are verified before the first file is written.
+	SkipsDamage bool
 }
 
 // ExportEnvelopes writes the ZIP file of `serafin export` for each selected envelope. In a directory it skips existing files.
@@ -36,9 +38,12 @@ func (s Session) ExportEnvelopes(ctx context.Context, options ExportOptions) (Re
 	if err != nil {
 		return progress.finishReport(err)
 	}
+	if err := c.checkExport(ctx, options); err != nil {
+		return progress.finishReport(fmt.Errorf("nothing was exported: %w", err))
+	}
 	info, statErr := os.Stat(options.OutputPath)
 	isDirectory := len(options.EnvelopeIDs) != 1 || options.OutputPath == "" || statErr == nil && info.IsDir()
-	entryCounts, err := c.visitEntries(ctx, "Exporting", options.Selection, c.Concurrency, func(ctx context.Context, entry repository.Entry) error {
+	_, err = c.visitEntries(ctx, "Exporting", options.Selection, c.Concurrency, func(ctx context.Context, entry repository.Entry) error {
 		path := options.OutputPath
 		if isDirectory {
 			if err := os.MkdirAll(cmp.Or(path, "."), 0o700); err != nil {
@@ -57,14 +62,31 @@ func (s Session) ExportEnvelopes(ctx context.Context, options ExportOptions) (Re
 		}
 		return nil
 	})
-	if err == nil {
-		err = options.checkTenantIsKnown(entryCounts)
-	}
 	return progress.finishReport(err)
 }
 
-// exportEntry returns no outcome for a record of the audit log that it skips.
+// checkExport writes nothing.
+func (c *catalog) checkExport(ctx context.Context, options ExportOptions) error {
+	err := c.verifySelection(ctx, options.Selection, func(ctx context.Context, entry repository.Entry, verifiedRoots *oncePerFile) error {
+		if options.SkipsDamage {
+			return nil
+		}
+		tombstone, err := c.findEffectiveTombstone(ctx, entry, options.Selection)
+		if err == nil && (tombstone == nil || len(options.EnvelopeIDs) > 0) {
+			err = c.verifyNewestBundle(ctx, entry, verifiedRoots)
+		}
+		return err
+	})
+	return cmp.Or(err, c.checkProblems(options.SkipsDamage))
+}
+
+// exportEntry returns no outcome for a record of the audit log, and for an envelope of which checkExport has reported a missing object.
 func (c *catalog) exportEntry(ctx context.Context, entry repository.Entry, options ExportOptions, path string) (Outcome, error) {
+	if entry.MissingErr != nil && options.SkipsDamage {
+		return "", nil
+	} else if entry.MissingErr != nil {
+		return "", entry.MissingErr
+	}
 	if len(options.EnvelopeIDs) == 0 {
 		if entry.Key.GetTenant() == ids.AuditTenant {
 			return "", nil

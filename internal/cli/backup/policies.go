@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/backup/repository"
 	"serafin.example/store/internal/domain/custody"
 )
 
@@ -14,7 +16,7 @@ func (c *catalog) listPolicyPrefixes(ctx context.Context, selection Selection) (
 	}
 	isListed := map[ids.EnvelopeKey]bool{}
 	for _, id := range selection.EnvelopeIDs {
-		entry, err := c.Repository.FindEntry(ctx, c.source, id)
+		entry, err := c.inventory.FindEntry(ctx, id)
 		if err != nil {
 			return nil, err
 		}
@@ -27,14 +29,14 @@ func (c *catalog) listPolicyPrefixes(ctx context.Context, selection Selection) (
 	return prefixes, nil
 }
 
-// visitPolicies calls visit concurrently with each selected policy, or with the error of reading it.
+// visitPolicies calls visit concurrently with the join of each selected policy's intact objects, and with any error or damage.
 func (c *catalog) visitPolicies(ctx context.Context, selection Selection, visit func(context.Context, ids.EnvelopeKey, *custody.Policy, error) error) error {
 	prefixes, err := c.listPolicyPrefixes(ctx, selection)
 	for _, prefix := range prefixes {
 		if err == nil {
-			err = visitConcurrently(ctx, c.Concurrency, c.Repository.ListPolicySubjects(ctx, prefix), func(ctx context.Context, subject ids.EnvelopeKey) error {
-				policy, err := c.Repository.ReadPolicy(ctx, subject)
-				return visit(ctx, subject, policy, err)
+			err = visitConcurrently(ctx, c.Concurrency, c.inventory.ListPolicies(ctx, prefix), func(ctx context.Context, entry repository.PolicyEntry) error {
+				policy, err := c.Repository.ReadPolicy(ctx, entry.Subject)
+				return visit(ctx, entry.Subject, policy, cmp.Or(err, entry.GetDamage()))
 			})
 		}
 	}

@@ -28,6 +28,8 @@ type pruner struct {
 	*catalog
 	mutex     syncutil.ChannelMutex
 	deletions []func(context.Context) error
+	// queuedRoots has the roots of deletions. A value is true if a bundle needs the root, although its reference may be missing.
+	queuedRoots map[ids.FileKey]bool
 }
 
 // PruneRepository deletes the bundles and holds of the envelopes that were purged at least retention ago, if the cluster
@@ -36,7 +38,7 @@ func (s Session) PruneRepository(ctx context.Context, retention time.Duration) (
 	progress := s.startProgress("Pruning")
 	c, err := s.readCatalog(ctx, progress)
 	if err == nil {
-		err = (&pruner{catalog: c}).runPrune(ctx, retention)
+		err = (&pruner{catalog: c, queuedRoots: map[ids.FileKey]bool{}}).runPrune(ctx, retention)
 	} else if errors.Is(err, errEmptyRepository) {
 		err = nil
 	}
@@ -47,6 +49,16 @@ func (p *pruner) runPrune(ctx context.Context, retention time.Duration) error {
 	cluster, err := p.Cluster.DescribeCluster(ctx)
 	if err == nil {
 		err = checkSource(p.source, cluster)
+	}
+	if err == nil {
+		err = p.verifySelection(ctx, Selection{}, func(context.Context, repository.Entry, *oncePerFile) error { return nil })
+	}
+	if err == nil {
+		err = p.inventory.VerifyReferenceSegments(ctx)
+	}
+	if problems := p.getProblems(); err == nil && problems != nil {
+		// A missing object may be recoverable, and would then need its holds and shared files.
+		return fmt.Errorf("nothing was pruned: %w", suggestRepair(problems))
 	}
 	if err == nil {
 		_, err = p.visitEntries(ctx, "Pruning envelopes", Selection{}, p.Concurrency, func(ctx context.Context, entry repository.Entry) error {
@@ -75,20 +87,18 @@ func (p *pruner) pruneEntry(ctx context.Context, entry repository.Entry, maxPurg
 		p.countOutcome(OutcomeRetained)
 		return nil
 	}
-	return p.queueDeletion(ctx, func(ctx context.Context) error {
-		for _, name := range entry.Bundles {
-			if err := p.Repository.DeleteBundle(ctx, entry, name); err != nil {
-				return err
-			}
+	return p.queueDeletion(ctx, nil, func(ctx context.Context) error {
+		err := p.Repository.PruneBundles(ctx, entry)
+		if err == nil {
+			p.countOutcome(OutcomePruned)
 		}
-		p.countOutcome(OutcomePruned)
-		return nil
+		return err
 	})
 }
 
 func (p *pruner) isPruneDue(ctx context.Context, entry repository.Entry, maxPurgeTime time.Time) (bool, error) {
 	stored, err := p.Repository.ReadTombstone(ctx, entry)
-	if err != nil || getPurgeTime(stored).After(maxPurgeTime) {
+	if err != nil || getPurgeTime(stored).After(maxPurgeTime) && !entry.IsPruned {
 		return false, err
 	}
 	live, err := p.Cluster.ReadRecord(ctx, entry.Key.GetOrigin(), entry.Key)
@@ -98,15 +108,15 @@ func (p *pruner) isPruneDue(ctx context.Context, entry repository.Entry, maxPurg
 	return err == nil, err
 }
 
-// pruneHolds clears the policies of the envelopes of which only the tombstone remains.
+// pruneHolds deletes the policies of the envelopes of which only the tombstone remains.
 func (p *pruner) pruneHolds(ctx context.Context) error {
 	p.setStage("Pruning holds")
-	return visitConcurrently(ctx, p.Concurrency, p.Repository.ListPolicySubjects(ctx, nil), func(ctx context.Context, subject ids.EnvelopeKey) error {
-		entry, err := p.Repository.ReadEntry(ctx, p.source, subject)
-		if err != nil || !entry.HasTombstone || len(entry.Bundles) > 0 {
+	return visitConcurrently(ctx, p.Concurrency, p.inventory.ListPolicies(ctx, nil), func(ctx context.Context, policy repository.PolicyEntry) error {
+		entry, err := p.Repository.ReadEntry(ctx, p.source, policy.Subject)
+		if err != nil || !entry.HasOnlyTombstone() {
 			return err
 		}
-		return p.Repository.ClearPolicy(ctx, subject)
+		return p.Repository.DeletePolicy(ctx, policy.Subject)
 	})
 }
 
@@ -122,9 +132,9 @@ func (p *pruner) pruneRoots(ctx context.Context) error {
 			return err
 		}
 		// A run may be between the reference and the bundle, so the lock's holder checks again.
-		return p.queueDeletion(ctx, func(ctx context.Context) error {
+		return p.queueDeletion(ctx, &root, func(ctx context.Context) error {
 			isNeeded, err := p.isRootNeeded(ctx, root, func(key ids.EnvelopeKey) error { return p.Repository.DeleteRootReference(ctx, root, key) })
-			if err != nil || isNeeded {
+			if err != nil || isNeeded || p.queuedRoots[root] {
 				return err
 			}
 			p.countOutcome(OutcomeSharedFiles)
@@ -133,23 +143,14 @@ func (p *pruner) pruneRoots(ctx context.Context) error {
 	})
 }
 
-// isRootNeeded calls visitStale for each reference before the first whose envelope has a bundle that needs root, or a damaged one.
+// isRootNeeded calls visitStale for each reference before the first whose envelope needs root.
 func (p *pruner) isRootNeeded(ctx context.Context, root ids.FileKey, visitStale func(ids.EnvelopeKey) error) (bool, error) {
 	for key, err := range p.Repository.ListRootReferences(ctx, root) {
 		if err != nil {
 			return false, err
 		}
-		entry, err := p.Repository.ReadEntry(ctx, p.source, key)
-		if err != nil {
-			return false, err
-		}
-		for _, name := range entry.Bundles {
-			roots, err := p.Repository.ReadSharedRoots(ctx, entry, name)
-			if errors.Is(err, repository.ErrDamaged) || slices.ContainsFunc(roots, func(listed ids.FileInfo) bool { return listed.Key == root }) {
-				return true, nil
-			} else if err != nil {
-				return false, err
-			}
+		if isNeeded, err := p.isRootNeededBy(ctx, root, key); isNeeded || err != nil {
+			return isNeeded, err
 		}
 		if err := visitStale(key); err != nil {
 			return false, err
@@ -158,9 +159,30 @@ func (p *pruner) isRootNeeded(ctx context.Context, root ids.FileKey, visitStale 
 	return false, nil
 }
 
-func (p *pruner) queueDeletion(ctx context.Context, deletion func(context.Context) error) error {
+// isRootNeededBy reports whether the envelope has a bundle that needs root, or a damaged one.
+func (p *pruner) isRootNeededBy(ctx context.Context, root ids.FileKey, key ids.EnvelopeKey) (bool, error) {
+	entry, err := p.Repository.ReadEntry(ctx, p.source, key)
+	if err != nil {
+		return false, err
+	}
+	for _, name := range entry.Bundles {
+		roots, err := p.Repository.ReadSharedRoots(ctx, entry, name)
+		if errors.Is(err, repository.ErrDamaged) || slices.ContainsFunc(roots, func(listed ids.FileInfo) bool { return listed.Key == root }) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// queueDeletion takes the root that deletion may delete, or nil.
+func (p *pruner) queueDeletion(ctx context.Context, root *ids.FileKey, deletion func(context.Context) error) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if root != nil {
+		p.queuedRoots[*root] = false
+	}
 	if p.deletions = append(p.deletions, deletion); len(p.deletions) < maxDeletionCount {
 		return nil
 	}
@@ -168,9 +190,26 @@ func (p *pruner) queueDeletion(ctx context.Context, deletion func(context.Contex
 	return cmp.Or(p.runDeletions(ctx), clock.Sleep(ctx, 2*repository.LockPollInterval))
 }
 
+// findNeededRoots reads the references from the inventory, because a deleted reference object must not cost a needed root.
+func (p *pruner) findNeededRoots(ctx context.Context) error {
+	if len(p.queuedRoots) == 0 {
+		return nil
+	}
+	return p.inventory.VisitRootReferences(ctx, func(root ids.FileKey, key ids.EnvelopeKey) (err error) {
+		if isNeeded, isQueued := p.queuedRoots[root]; isQueued && !isNeeded {
+			p.queuedRoots[root], err = p.isRootNeededBy(ctx, root, key)
+		}
+		return err
+	})
+}
+
 func (p *pruner) runDeletions(ctx context.Context) error {
 	if len(p.deletions) == 0 {
 		return nil
+	}
+	defer clear(p.queuedRoots)
+	if err := p.findNeededRoots(ctx); err != nil {
+		return err
 	}
 	lock, err := p.Repository.LockExclusive(ctx, p.RetryTimeout)
 	if err != nil {

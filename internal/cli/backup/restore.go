@@ -125,7 +125,7 @@ func (r *restore) acquireLock(ctx context.Context) error {
 // checkSelection changes nothing.
 func (r *restore) checkSelection(ctx context.Context) error {
 	var openCount atomic.Int64
-	checkpoint, err := r.verifySelection(ctx, r.options.Selection, func(ctx context.Context, entry repository.Entry, verifiedRoots *oncePerFile) error {
+	err := r.verifySelection(ctx, r.options.Selection, func(ctx context.Context, entry repository.Entry, verifiedRoots *oncePerFile) error {
 		needsConfirmation, err := r.checkEntry(ctx, entry, verifiedRoots)
 		if needsConfirmation {
 			openCount.Add(1)
@@ -138,18 +138,16 @@ func (r *restore) checkSelection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.describeCheckpoint(checkpoint); checkpoint != nil && len(r.options.EnvelopeIDs) == 0 {
+	r.describeCheckpoint()
+	if checkpoint := r.inventory.GetCheckpoint(); checkpoint != nil && len(r.options.EnvelopeIDs) == 0 {
 		if count := checkpoint.CountUnscannedShards(); count > 0 {
 			r.reportProblem(fmt.Errorf("the backup is incomplete: no run has finished %d of its %d shards", count, r.source.ShardCount))
 		}
 	}
-	switch problems := r.getProblems(); {
-	case problems != nil && !r.options.SkipsDamage:
-		return fmt.Errorf("%w; --skip-damaged restores what is intact", problems)
-	case openCount.Load() > 0:
+	if err = r.checkProblems(r.options.SkipsDamage); err == nil && openCount.Load() > 0 {
 		return fmt.Errorf("%d of the envelopes were open at their last backup, and may have had later steps; --confirm-data-loss restores them without those", openCount.Load())
 	}
-	return nil
+	return err
 }
 
 func (r *restore) checkEntry(ctx context.Context, entry repository.Entry, verifiedRoots *oncePerFile) (needsConfirmation bool, err error) {
@@ -157,7 +155,7 @@ func (r *restore) checkEntry(ctx context.Context, entry repository.Entry, verifi
 	switch {
 	case err != nil || tombstone != nil && len(r.options.EnvelopeIDs) == 0:
 		return false, err
-	case tombstone != nil && len(entry.Bundles) == 0:
+	case tombstone != nil && entry.HasOnlyTombstone():
 		return false, errPruned
 	case tombstone != nil:
 		return false, fmt.Errorf("it was purged at %s; --purged-since restores it into a cluster that lacks its tombstone, and `serafin backup export` writes it to a file",
@@ -173,9 +171,7 @@ func (r *restore) checkEntry(ctx context.Context, entry repository.Entry, verifi
 	if r.options.SkipsDamage {
 		return needsConfirmation, nil
 	}
-	return needsConfirmation, r.readNewestBundle(ctx, entry, func(name repository.BundleName) error {
-		return r.verifyBundle(ctx, entry, name, r.sealKeys, verifiedRoots)
-	})
+	return needsConfirmation, r.verifyNewestBundle(ctx, entry, verifiedRoots)
 }
 
 // importSelection imports the keys and policies first, so that no envelope is unverifiable or unprotected, and then the envelopes that signers wait for.
@@ -192,8 +188,8 @@ func (r *restore) importSelection(ctx context.Context, cluster backupapi.Cluster
 		isOpen bool
 	}{{"Restoring open envelopes", true}, {"Restoring finished envelopes", false}} {
 		if _, err := r.visitEntries(ctx, pass.stage, r.options.Selection, pipelineFactor*r.Concurrency, func(ctx context.Context, entry repository.Entry) error {
-			if name, _ := entry.FindNewestBundle(); name.IsOpen != pass.isOpen {
-				return nil
+			if name, _ := entry.FindNewestBundle(); name.IsOpen != pass.isOpen || entry.MissingErr != nil && r.options.SkipsDamage {
+				return nil // checkSelection has reported a missing object.
 			}
 			return r.restoreEntry(ctx, entry)
 		}); err != nil {

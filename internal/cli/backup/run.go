@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +14,6 @@ import (
 
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cli/backup/repository"
 	"serafin.example/store/internal/domain/backupapi"
 )
@@ -23,7 +21,6 @@ import (
 const (
 	// maxActiveShardCount bounds the scans and listings in progress.
 	maxActiveShardCount = 16
-	checkpointInterval  = 10 * time.Second
 	// finishTimeout bounds the last writes of an interrupted command.
 	finishTimeout = 30 * time.Second
 )
@@ -61,11 +58,13 @@ type run struct {
 	abort context.CancelCauseFunc
 	// isIncomplete is set if the repository may lack a step that was final at startTime.
 	isIncomplete atomic.Bool
-	siteWarnings [2]sync.Once
+	// hasSkippedSite is set if a site has not answered a scan.
+	hasSkippedSite atomic.Bool
+	siteWarnings   [2]sync.Once
 
-	checkpointMutex syncutil.ChannelMutex
-	checkpoint      *repository.Checkpoint
-	checkpointTime  time.Time
+	inventory   *repository.Inventory
+	recorder    *repository.Recorder
+	checkpoints *checkpointWriter
 }
 
 // RunBackup stores what the repository lacks of the steps, purges and policies that were final at its start.
@@ -93,23 +92,40 @@ func (s Session) runPass(ctx context.Context, options RunOptions, sharing *shari
 	r := &run{Session: s, progress: s.startProgress("Backing up"), options: options, transferSlots: s.newTransferSlots()}
 	r.copier = newEnvelopeCopier(s, r.progress, sharing, options.IsRepair)
 	r.lock = s.newSharedLock(r.copier.storedRoots.forgetAll)
-	if err := r.loadState(ctx); err != nil {
-		return r.finishReport(err)
+	err := r.loadState(ctx)
+	if err == nil {
+		err = r.backUpAndCommit(ctx)
 	}
-	err := r.backUpShards(ctx)
-	if r.checkpoint.MinPolicyCount += r.copier.newPolicyCount.Load(); err == nil && (options.IsFull || options.IsRepair) {
-		r.checkpoint.MinPolicyCount, err = s.Repository.CountPolicySubjects(ctx)
-	}
-	isComplete := err == nil && !r.isIncomplete.Load()
-	if isComplete {
-		r.checkpoint.CompleteTime = r.startTime
-	}
-	finishCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishTimeout)
-	defer cancel()
-	if err = cmp.Or(err, r.lock.releaseAfterJobs(finishCtx), s.Repository.PutCheckpoint(finishCtx, r.checkpoint)); err == nil && isComplete {
+	if err = cmp.Or(err, r.lock.releaseAfterJobs(ctx)); err == nil && !r.isIncomplete.Load() {
 		r.recordCompletion(ctx)
 	}
-	return r.finishReport(err)
+	return r.finishReport(r.suggestRepair(err))
+}
+
+func (r *run) suggestRepair(err error) error {
+	if r.options.IsRepair {
+		return err
+	}
+	return suggestRepair(err)
+}
+
+// backUpAndCommit also commits the progress of an interrupted run.
+func (r *run) backUpAndCommit(ctx context.Context) error {
+	err := r.backUpShards(ctx)
+	if err == nil && !r.isIncomplete.Load() && (r.options.IsFull || r.options.IsRepair) {
+		err = r.recordPolicies(ctx)
+	}
+	var completeTime time.Time
+	if err == nil && !r.isIncomplete.Load() {
+		completeTime = r.startTime
+	}
+	finishCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = clock.Sleep(finishCtx, finishTimeout); cancel() })()
+	if err = cmp.Or(err, r.checkpoints.commitRun(finishCtx, completeTime)); err != nil {
+		return err
+	}
+	return r.recorder.FinishRun(finishCtx, r.lock.lock, !completeTime.IsZero() && !r.hasSkippedSite.Load())
 }
 
 func (r *run) loadState(ctx context.Context) (err error) {
@@ -133,17 +149,36 @@ func (r *run) loadState(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.checkpoint, err = r.Repository.ReadCheckpoint(ctx, r.source); r.options.IsRepair && errors.Is(err, repository.ErrDamaged) {
-		r.checkpoint, err = repository.NewCheckpoint(r.source), nil
+	if err := r.lock.startJob(ctx); err != nil {
+		return err
+	}
+	defer r.lock.endJob()
+	if r.recorder, err = r.Repository.StartRun(ctx, r.source, r.lock.lock); err == nil && r.options.IsRepair {
+		err = r.recorder.DropDamagedSegments(ctx)
 	}
 	if err == nil {
-		err = r.copier.sealKeys.storeKeys(ctx, cluster.SealKeys)
+		err = r.openInventory(ctx)
 	}
-	return suggestRepair(err)
+	if err != nil {
+		return err
+	}
+	r.copier.recorder = r.recorder
+	r.checkpoints = &checkpointWriter{
+		recorder: r.recorder, lock: r.lock, sealKeys: &r.copier.sealKeys, startShards: r.inventory.GetCheckpoint().Shards,
+		finishedShards: map[int]repository.ShardCheckpoint{}, commitTime: time.Now(),
+	}
+	return r.copier.sealKeys.storeKeys(ctx, cluster.SealKeys)
+}
+
+func (r *run) openInventory(ctx context.Context) (err error) {
+	if r.inventory, err = r.Repository.OpenInventory(ctx, r.source, r.reportProblem); err == nil && r.inventory.GetCheckpoint() == nil {
+		return r.getProblems()
+	}
+	return err
 }
 
 func suggestRepair(err error) error {
-	if errors.Is(err, repository.ErrDamaged) {
+	if errors.Is(err, repository.ErrDamaged) && !errors.Is(err, errBundleNotPruned) {
 		return fmt.Errorf("%w; `serafin backup run --repair` replaces what the cluster still has", err)
 	}
 	return err
@@ -155,11 +190,11 @@ func (r *run) backUpShards(ctx context.Context) error {
 	var shards errgroup.Group
 	var finishedCount atomic.Int64
 	shards.SetLimit(maxActiveShardCount)
-	for index, stored := range slices.Clone(r.checkpoint.Shards) {
+	for index, stored := range r.checkpoints.startShards {
 		shards.Go(func() error {
 			next, err := r.backUpShard(ctx, ids.Shard(index), stored)
 			if err == nil {
-				err = r.updateCheckpoint(ctx, index, next)
+				r.abortAfterError(r.checkpoints.finishShard(ctx, index, next))
 			}
 			if isFatal(ctx, err) {
 				r.abort(err)
@@ -174,17 +209,49 @@ func (r *run) backUpShards(ctx context.Context) error {
 	return cmp.Or(shards.Wait(), context.Cause(ctx))
 }
 
-func (r *run) updateCheckpoint(ctx context.Context, shardIndex int, next repository.ShardCheckpoint) error {
-	r.checkpointMutex.Lock()
-	defer r.checkpointMutex.Unlock()
-	if r.checkpoint.Shards[shardIndex] = next; time.Since(cmp.Or(r.checkpointTime, r.progress.startTime)) < checkpointInterval {
-		return nil
+// abortAfterError returns err, which may be nil.
+func (r *run) abortAfterError(err error) error {
+	if err != nil {
+		r.abort(err)
 	}
-	r.checkpointTime = time.Now()
-	return r.Repository.PutCheckpoint(ctx, r.checkpoint)
+	return err
+}
+
+// recordPolicies follows a comparison of all shards, which has visited each policy that the cluster has.
+func (r *run) recordPolicies(ctx context.Context) error {
+	err := r.checkpoints.commitRun(ctx, time.Time{})
+	if err == nil {
+		err = r.openInventory(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	for entry, err := range r.inventory.ListPolicies(ctx, nil) {
+		if err != nil {
+			return err
+		}
+		if !entry.IsRecorded && (entry.MissingErr == nil || r.reportLoss(entry.MissingErr)) {
+			r.recorder.RecordPolicy(entry)
+		}
+		if err := r.checkpoints.limitPendingRecords(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reportLoss takes the damage of an object that the cluster cannot replace. It reports whether the inventory may drop the object.
+func (r *run) reportLoss(damage error) bool {
+	if r.options.IsRepair {
+		r.reportProblem(fmt.Errorf("%w; the cluster cannot replace it, and it is not reported again", damage))
+	} else {
+		r.reportProblem(fmt.Errorf("%w; the cluster cannot replace it; put it back, or accept its loss with --repair", damage))
+	}
+	return r.options.IsRepair
 }
 
 func (r *run) warnOfSite(site ids.Site, err error) {
+	r.hasSkippedSite.Store(true)
 	r.siteWarnings[site].Do(func() {
 		r.printNote("Site %s has not answered, so the backup lacks any single_site steps that only it has: %v", site, err)
 	})

@@ -10,34 +10,43 @@ import (
 	"serafin.example/store/internal/domain/backupapi"
 )
 
+// undatedPurge is a tombstone that awaits the time of its purge.
+type undatedPurge struct {
+	entry  repository.Entry
+	record *backupapi.Record
+}
+
+// isTombstoneStored reads the tombstone only in a repair.
+func (s *shardRun) isTombstoneStored(ctx context.Context, entry repository.Entry) (bool, error) {
+	if !entry.HasTombstone || !s.options.IsRepair {
+		return entry.HasTombstone, nil
+	}
+	if _, err := s.Repository.ReadTombstone(ctx, entry); !errors.Is(err, repository.ErrDamaged) {
+		return true, err
+	}
+	return false, nil
+}
+
 // copyTombstone defers the tombstone of an envelope with bundles, because only the change feed has the time of a purge.
 func (s *shardRun) copyTombstone(ctx context.Context, entry repository.Entry, record *backupapi.Record) error {
-	if entry.HasTombstone {
-		if !s.options.IsRepair {
-			return nil
-		}
-		if _, err := s.Repository.ReadTombstone(ctx, entry); !errors.Is(err, repository.ErrDamaged) {
-			return err
-		}
-	}
 	if len(entry.Bundles) == 0 {
-		return s.storeTombstone(ctx, record, s.readClusterTime().UnixMicro())
+		return s.storeTombstone(ctx, undatedPurge{entry, record}, s.readClusterTime().UnixMicro())
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.undatedPurges[entry.Key] = record
+	s.undatedPurges[entry.Key] = undatedPurge{entry, record}
 	return nil
 }
 
 func (r *run) readClusterTime() time.Time { return r.startTime.Add(time.Since(r.progress.startTime)) }
 
-func (s *shardRun) storeTombstone(ctx context.Context, record *backupapi.Record, purgeTimeUnixMicro int64) error {
-	record.Tombstone.PurgeTimeUnixMicro = purgeTimeUnixMicro
-	err := runInSlot(ctx, s.transferSlots, func() error {
-		return s.Repository.PutTombstone(ctx, repository.Entry{Shard: s.shard, Key: record.GetKey()}, record)
-	})
+func (s *shardRun) storeTombstone(ctx context.Context, purge undatedPurge, purgeTimeUnixMicro int64) error {
+	purge.record.Tombstone.PurgeTimeUnixMicro = purgeTimeUnixMicro
+	entry := purge.entry
+	err := runInSlot(ctx, s.transferSlots, func() error { return s.Repository.PutTombstone(ctx, &entry, purge.record) })
 	if err == nil {
-		s.countEnvelope(record.GetKey(), OutcomePurged)
+		s.recordEntry(purge.entry, entry, true)
+		s.countEnvelope(entry.Key, OutcomePurged)
 	}
 	return err
 }
@@ -45,11 +54,11 @@ func (s *shardRun) storeTombstone(ctx context.Context, record *backupapi.Record,
 // storeUndatedPurges requires that no job runs. A purge precedes the cursor only if an earlier run could not read it.
 func (s *shardRun) storeUndatedPurges(ctx context.Context, site ids.Site) error {
 	startPurge := func(key ids.EnvelopeKey, timeUnixMicro int64) error {
-		record := s.undatedPurges[key]
-		if delete(s.undatedPurges, key); record == nil {
+		purge, isFound := s.undatedPurges[key]
+		if delete(s.undatedPurges, key); !isFound {
 			return nil
 		}
-		return s.startJob(ctx, key, func() error { return s.storeTombstone(ctx, record, timeUnixMicro) })
+		return s.startJob(ctx, key, func() error { return s.storeTombstone(ctx, purge, timeUnixMicro) })
 	}
 	for _, cursor := range []*backupapi.Cursor{s.startCursor, nil} {
 		if len(s.undatedPurges) == 0 {

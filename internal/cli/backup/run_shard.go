@@ -35,19 +35,18 @@ type shardRun struct {
 	startedKeys map[ids.EnvelopeKey]bool
 	jobs        sync.WaitGroup
 
-	mutex      sync.Mutex
-	entryCount int64
-	failures   map[ids.EnvelopeKey]error
+	mutex    sync.Mutex
+	failures map[ids.EnvelopeKey]error
 	// hasUnlistedFailures means that failures was full.
 	hasUnlistedFailures bool
 	// undatedPurges holds the purged envelopes that have bundles, until the time of each purge is known.
-	undatedPurges map[ids.EnvelopeKey]*backupapi.Record
+	undatedPurges map[ids.EnvelopeKey]undatedPurge
 }
 
 func (r *run) backUpShard(ctx context.Context, shard ids.Shard, stored repository.ShardCheckpoint) (next repository.ShardCheckpoint, err error) {
 	s := &shardRun{
-		run: r, shard: shard, entryCount: stored.MinEntryCount,
-		startedKeys: map[ids.EnvelopeKey]bool{}, failures: map[ids.EnvelopeKey]error{}, undatedPurges: map[ids.EnvelopeKey]*backupapi.Record{},
+		run: r, shard: shard,
+		startedKeys: map[ids.EnvelopeKey]bool{}, failures: map[ids.EnvelopeKey]error{}, undatedPurges: map[ids.EnvelopeKey]undatedPurge{},
 	}
 	defer s.jobs.Wait()
 	if !r.options.IsFull && !r.options.IsRepair {
@@ -64,7 +63,6 @@ func (r *run) backUpShard(ctx context.Context, shard ids.Shard, stored repositor
 	if err != nil {
 		return stored, err
 	}
-	next = repository.ShardCheckpoint{MinEntryCount: s.entryCount}
 	for key, failure := range s.failures {
 		s.reportUnreadable(key, failure)
 		next.PendingKeys = append(next.PendingKeys, key[:])
@@ -117,7 +115,7 @@ func (s *shardRun) scanSite(ctx context.Context, site ids.Site, mayScanAll bool)
 		return false, err
 	}
 	if _, err := s.Cluster.ScanShard(ctx, site, s.shard, backupapi.ScanMode_SCAN_MODE_POLICIES, s.cursor, func(subject ids.EnvelopeKey, item *backupapi.ScanItem) error {
-		return s.copier.copyPolicy(ctx, subject, item.Policy)
+		return cmp.Or(s.copier.copyPolicy(ctx, subject, item.Policy), s.abortAfterError(s.checkpoints.limitPendingRecords(ctx)))
 	}); err != nil {
 		return false, err
 	}
@@ -128,14 +126,13 @@ func (s *shardRun) scanSite(ctx context.Context, site ids.Site, mayScanAll bool)
 // compareWithListing merges the site's sorted scan with the repository's listing.
 func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (*backupapi.Cursor, error) {
 	s.jobs.Wait()
-	readEntry, stopListing := iter.Pull2(s.Repository.ListEntries(ctx, s.shard, nil))
+	readEntry, stopListing := iter.Pull2(s.inventory.ListEntries(ctx, s.shard, nil))
 	defer stopListing()
-	minEntryCount, listedCount := s.entryCount, int64(0)
 	entry, listErr, hasEntry := readEntry()
 	// skipEntries checks the listed envelopes before end, which the scan lacks. A nil end follows all keys.
 	skipEntries := func(end []byte) error {
 		for ; hasEntry && listErr == nil && (end == nil || bytes.Compare(entry.Key[:], end) < 0); entry, listErr, hasEntry = readEntry() {
-			if listedCount++; !entry.HasTombstone {
+			if !entry.HasTombstone || !entry.IsRecorded {
 				if err := s.startEnvelope(ctx, site, entry.Key, new(entry)); err != nil {
 					return err
 				}
@@ -149,12 +146,14 @@ func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (*back
 		}
 		listed := repository.Entry{Shard: s.shard, Key: key}
 		if hasEntry && entry.Key == key {
-			listed, listedCount = entry, listedCount+1
+			listed = entry
 			entry, listErr, hasEntry = readEntry()
 		}
-		if isEntryCurrent(listed, item) && !s.options.IsRepair {
-			s.countEnvelope(key, OutcomeUnchanged)
-			return nil
+		if isEntryCurrent(listed, item) && listed.MissingErr == nil && !s.options.IsRepair {
+			if s.countEnvelope(key, OutcomeUnchanged); !listed.IsRecorded {
+				s.recorder.RecordEntry(listed)
+			}
+			return s.abortAfterError(s.checkpoints.limitPendingRecords(ctx))
 		}
 		return s.startEnvelope(ctx, site, key, &listed)
 	})
@@ -164,12 +163,7 @@ func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (*back
 	if err != nil {
 		return nil, err
 	}
-	if s.countOutcome(OutcomeScannedShards); listedCount < minEntryCount {
-		s.printNote("Shard %d had lost the objects of at least %d envelopes. This run replaces those that the cluster has.", s.shard, minEntryCount-listedCount)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.entryCount += listedCount - minEntryCount
+	s.countOutcome(OutcomeScannedShards)
 	return next, nil
 }
 
@@ -199,8 +193,10 @@ func (s *shardRun) startEnvelope(ctx context.Context, site ids.Site, key ids.Env
 }
 
 func (s *shardRun) startJob(ctx context.Context, key ids.EnvelopeKey, job func() error) error {
-	if err := s.lock.startJob(ctx); err != nil {
-		s.abort(err)
+	if err := s.abortAfterError(s.checkpoints.limitPendingRecords(ctx)); err != nil {
+		return err
+	}
+	if err := s.abortAfterError(s.lock.startJob(ctx)); err != nil {
 		return err
 	}
 	s.jobs.Go(func() {
@@ -218,26 +214,44 @@ func (s *shardRun) startJob(ctx context.Context, key ids.EnvelopeKey, job func()
 	return nil
 }
 
-func (s *shardRun) copyEnvelope(ctx context.Context, site ids.Site, entry repository.Entry) error {
+func (s *shardRun) copyEnvelope(ctx context.Context, site ids.Site, listed repository.Entry) error {
+	entry := listed
 	record, err := s.copier.readRecord(ctx, site, entry.Key)
+	if err == nil && s.options.IsRepair {
+		err = s.Repository.DeleteDamagedMarks(ctx, &entry)
+	}
 	switch {
 	case err != nil:
 		return err
 	case record == nil && len(entry.Bundles) > 0 && !entry.HasTombstone:
-		return fmt.Errorf("%w: the cluster does not know it, and the repository keeps it", errVanished)
+		err = fmt.Errorf("%w: the cluster does not know it, and the repository keeps it", errVanished)
 	case record == nil:
-		return nil
 	case record.Tombstone == nil:
-		err = runInSlot(ctx, s.transferSlots, func() error { return s.copier.copySteps(ctx, site, entry, record) })
+		err = runInSlot(ctx, s.transferSlots, func() error { return s.copier.copySteps(ctx, site, &entry, record) })
 	default:
-		err = s.copyTombstone(ctx, entry, record)
+		if isStored, err := s.isTombstoneStored(ctx, entry); err != nil {
+			return err
+		} else if !isStored {
+			return s.copyTombstone(ctx, entry, record)
+		}
 	}
-	if err == nil && entry.IsEmpty() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.entryCount++
-	}
+	s.recordEntry(listed, entry, err == nil || errors.Is(err, errVanished))
 	return err
+}
+
+// recordEntry takes the entry before and after a copy. Only a repair drops a missing object that the copy has not replaced.
+func (s *shardRun) recordEntry(listed, entry repository.Entry, isCopied bool) {
+	switch {
+	case !entry.HasSameObjects(listed):
+		if listed.MissingErr != nil {
+			s.printNote("Repairing envelope %s: %v", entry.Key.GetID(), listed.MissingErr)
+		}
+	case !isCopied || listed.IsRecorded:
+		return
+	case listed.MissingErr != nil && !s.reportLoss(listed.MissingErr), listed.MissingErr == nil && listed.IsEmpty():
+		return
+	}
+	s.recorder.RecordEntry(entry)
 }
 
 func (s *shardRun) recordFailure(key ids.EnvelopeKey, err error) {

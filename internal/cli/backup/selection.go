@@ -41,11 +41,12 @@ var errEmptyRepository = errors.New("the repository is empty, because no `serafi
 type catalog struct {
 	Session
 	*progress
-	source   repository.Source
-	sealKeys jose.JSONWebKeySet
+	source    repository.Source
+	inventory *repository.Inventory
+	sealKeys  jose.JSONWebKeySet
 }
 
-// readCatalog reports a damaged seal key as a problem, because the envelopes of the other keys are intact.
+// readCatalog reports a damaged checkpoint or seal key as a problem, because envelopes may be intact.
 func (s Session) readCatalog(ctx context.Context, progress *progress) (_ *catalog, err error) {
 	c := &catalog{Session: s, progress: progress}
 	if c.source, err = s.Repository.ReadSource(ctx); err != nil {
@@ -53,7 +54,12 @@ func (s Session) readCatalog(ctx context.Context, progress *progress) (_ *catalo
 	} else if c.source.ShardCount == 0 {
 		return nil, errEmptyRepository
 	}
-	c.sealKeys, err = s.Repository.ReadSealKeys(ctx)
+	if c.inventory, err = s.Repository.OpenInventory(ctx, c.source, progress.reportProblem); err != nil {
+		return nil, err
+	}
+	if c.sealKeys, err = s.Repository.ReadSealKeys(ctx); err == nil && c.inventory.GetCheckpoint() != nil {
+		err = c.inventory.GetCheckpoint().CheckSealKeys(c.sealKeys)
+	}
 	return c, c.reportDamage(err)
 }
 
@@ -81,13 +87,13 @@ func (c *catalog) visitEntries(ctx context.Context, stage string, selection Sele
 	}
 	c.setStage("%s", stage)
 	for _, id := range selection.EnvelopeIDs {
-		listings.Go(func() error { return startVisit(c.Repository.FindEntry(listCtx, c.source, id)) })
+		listings.Go(func() error { return startVisit(c.inventory.FindEntry(listCtx, id)) })
 	}
 	entryCounts := make([]int64, c.source.ShardCount)
 	var listedCount atomic.Int64
 	for shard := 0; shard < len(entryCounts) && len(selection.EnvelopeIDs) == 0; shard++ {
 		listings.Go(func() error {
-			for entry, err := range c.Repository.ListEntries(listCtx, ids.Shard(shard), selection.getKeyPrefix()) {
+			for entry, err := range c.inventory.ListEntries(listCtx, ids.Shard(shard), selection.getKeyPrefix()) {
 				if err := startVisit(entry, err); err != nil {
 					return err
 				}
@@ -105,12 +111,13 @@ func (c *catalog) visitEntries(ctx context.Context, stage string, selection Sele
 }
 
 // findEffectiveTombstone returns nil if the envelope is not purged, or if selection ignores its purge and a bundle remains.
+// It fails if an object of the envelope is missing, because that may be a tombstone or a later version.
 func (c *catalog) findEffectiveTombstone(ctx context.Context, entry repository.Entry, selection Selection) (*backupapi.Record, error) {
-	if !entry.HasTombstone {
-		return nil, nil
+	if !entry.HasTombstone || entry.MissingErr != nil {
+		return nil, entry.MissingErr
 	}
 	record, err := c.Repository.ReadTombstone(ctx, entry)
-	if err != nil || len(entry.Bundles) > 0 && !selection.PurgedSince.IsZero() && !getPurgeTime(record).Before(selection.PurgedSince) {
+	if err != nil || !entry.HasOnlyTombstone() && !selection.PurgedSince.IsZero() && !getPurgeTime(record).Before(selection.PurgedSince) {
 		return nil, err
 	}
 	return record, nil

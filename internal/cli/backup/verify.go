@@ -1,28 +1,48 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
 
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/backup/repository"
 	"serafin.example/store/internal/domain/backupapi"
 )
 
-// verifyBundle also verifies the shared roots that verifiedRoots does not remember.
-func (s Session) verifyBundle(ctx context.Context, entry repository.Entry, name repository.BundleName, sealKeys jose.JSONWebKeySet, verifiedRoots *oncePerFile) error {
+// verifyBundle also verifies the shared roots that verifiedRoots does not remember, and returns all shared roots.
+func (s Session) verifyBundle(ctx context.Context, entry repository.Entry, name repository.BundleName, sealKeys jose.JSONWebKeySet, verifiedRoots *oncePerFile) ([]ids.FileInfo, error) {
 	_, roots, err := s.Repository.VerifyBundle(ctx, entry, name, sealKeys)
 	for _, root := range roots {
 		if err == nil {
 			err = verifiedRoots.runWork(root.Key, func() error { return s.Repository.CopyRoot(ctx, root, io.Discard) })
 		}
 	}
-	return err
+	return roots, err
+}
+
+// verifyBundleAndReferences also verifies the references, which only a prune needs.
+func (s Session) verifyBundleAndReferences(ctx context.Context, entry repository.Entry, name repository.BundleName, sealKeys jose.JSONWebKeySet, verifiedRoots *oncePerFile) ([]ids.FileInfo, error) {
+	roots, err := s.verifyBundle(ctx, entry, name, sealKeys, verifiedRoots)
+	for _, root := range roots {
+		if err == nil {
+			err = s.Repository.VerifyRootReference(ctx, root.Key, entry.Key)
+		}
+	}
+	return roots, err
+}
+
+// verifyNewestBundle verifies what a restore or an export of the envelope reads.
+func (c *catalog) verifyNewestBundle(ctx context.Context, entry repository.Entry, verifiedRoots *oncePerFile) error {
+	return c.readNewestBundle(ctx, entry, func(name repository.BundleName) error {
+		_, err := c.verifyBundle(ctx, entry, name, c.sealKeys, verifiedRoots)
+		return err
+	})
 }
 
 // VerifyRepository reads every object that a restore or an export needs, and checks each file, hash chain and seal.
@@ -35,9 +55,9 @@ func (s Session) VerifyRepository(ctx context.Context) (Report, error) {
 	} else if err != nil {
 		return progress.finishReport(err)
 	}
-	checkpoint, err := c.verifySelection(ctx, Selection{}, c.verifyEntry)
-	if err == nil {
-		c.describeCheckpoint(checkpoint)
+	if err = c.verifySelection(ctx, Selection{}, c.verifyEntry); err == nil {
+		err = cmp.Or(c.inventory.VerifyReferenceSegments(ctx), c.inventory.ReportForeignObjects(ctx))
+		c.describeCheckpoint()
 	}
 	report, err := progress.finishReport(err)
 	return report, suggestRepair(err)
@@ -51,12 +71,15 @@ func (c *catalog) verifyEntry(ctx context.Context, entry repository.Entry, verif
 	}
 	for _, name := range entry.Bundles {
 		if err == nil {
-			err = c.verifyBundle(ctx, entry, name, c.sealKeys, verifiedRoots)
+			_, err = c.verifyBundleAndReferences(ctx, entry, name, c.sealKeys, verifiedRoots)
 		}
 	}
-	if repository.IsMissingObject(err) {
+	if err == nil && entry.IsPruned && len(entry.Bundles) > 0 {
+		err = c.checkPruneInProgress(ctx)
+	}
+	if repository.IsMissingObject(err) || errors.Is(err, errBundleNotPruned) {
 		// A concurrent run or prune may have deleted a bundle.
-		if relisted, listErr := c.Repository.ReadEntry(ctx, c.source, entry.Key); listErr == nil && !relisted.IsEmpty() && !slices.Equal(relisted.Bundles, entry.Bundles) {
+		if relisted, listErr := c.Repository.ReadEntry(ctx, c.source, entry.Key); listErr == nil && !relisted.IsEmpty() && !relisted.HasSameObjects(entry) {
 			return c.verifyEntry(ctx, relisted, verifiedRoots)
 		}
 	}
@@ -66,43 +89,47 @@ func (c *catalog) verifyEntry(ctx context.Context, entry repository.Entry, verif
 	return err
 }
 
-// verifySelection reports the damage that verifyEntry finds, that of the policies, and deleted envelopes. The checkpoint is nil if it is damaged.
-func (c *catalog) verifySelection(ctx context.Context, selection Selection, verifyEntry func(context.Context, repository.Entry, *oncePerFile) error) (*repository.Checkpoint, error) {
-	checkpoint, err := c.Repository.ReadCheckpoint(ctx, c.source)
-	if err := c.reportDamage(err); err != nil {
-		return nil, err
+var errBundleNotPruned = fmt.Errorf("%w: a pruned envelope has a bundle; `serafin backup prune` deletes it", repository.ErrDamaged)
+
+func (c *catalog) checkPruneInProgress(ctx context.Context) error {
+	if isPruning, err := c.Repository.IsExclusiveLockRequested(ctx); isPruning || err != nil {
+		return err
 	}
+	return errBundleNotPruned
+}
+
+// verifySelection reports each discrepancy from the inventory, the damage of the policies, and the damage that verifyEntry finds.
+func (c *catalog) verifySelection(ctx context.Context, selection Selection, verifyEntry func(context.Context, repository.Entry, *oncePerFile) error) error {
 	verifiedRoots := newOncePerFile()
 	entryCounts, err := c.visitEntries(ctx, "Verifying", selection, c.Concurrency, func(ctx context.Context, entry repository.Entry) error {
-		if err := verifyEntry(ctx, entry, verifiedRoots); err != nil {
+		err := entry.MissingErr
+		if err == nil {
+			err = cmp.Or(c.Repository.VerifyMarks(ctx, entry), verifyEntry(ctx, entry, verifiedRoots), entry.UnexpectedErr)
+		}
+		if err != nil {
 			return c.reportDamage(fmt.Errorf("envelope %s: %w", entry.Key.GetID(), err))
 		}
 		return nil
 	})
+	if err == nil {
+		err = selection.checkTenantIsKnown(entryCounts)
+	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := selection.checkTenantIsKnown(entryCounts); err != nil {
-		return nil, err
-	}
-	for shard, count := range entryCounts {
-		if checkpoint != nil && selection.isAll() && count < checkpoint.Shards[shard].MinEntryCount {
-			c.reportProblem(fmt.Errorf("%w: shard %d has objects of %d envelopes, but runs have stored %d", repository.ErrDamaged, shard, count, checkpoint.Shards[shard].MinEntryCount))
-		}
-	}
-	if checkpoint != nil && selection.isAll() {
-		count, err := c.Repository.CountPolicySubjects(ctx)
-		if err != nil {
-			return nil, err
-		} else if count < checkpoint.MinPolicyCount {
-			c.reportProblem(fmt.Errorf("%w: it has %d policies, but runs have stored %d", repository.ErrDamaged, count, checkpoint.MinPolicyCount))
-		}
-	}
-	return checkpoint, c.verifyPolicies(ctx, selection)
+	return c.verifyPolicies(ctx, selection)
 }
 
-// describeCheckpoint accepts nil.
-func (c *catalog) describeCheckpoint(checkpoint *repository.Checkpoint) {
+// checkProblems takes the value of --skip-damaged.
+func (c *catalog) checkProblems(skipsDamage bool) error {
+	if problems := c.getProblems(); problems != nil && !skipsDamage {
+		return fmt.Errorf("%w; --skip-damaged takes what is intact", problems)
+	}
+	return nil
+}
+
+func (c *catalog) describeCheckpoint() {
+	checkpoint := c.inventory.GetCheckpoint()
 	switch {
 	case checkpoint == nil:
 		return

@@ -2,9 +2,8 @@ package repository
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"iter"
+	"slices"
 	"strings"
 
 	"serafin.example/store/internal/archive/bundle"
@@ -15,6 +14,8 @@ import (
 const (
 	envelopesPrefix = "envelopes/"
 	tombstoneName   = "tombstone"
+	// prunedName is the mark that precedes the deletion of a purged envelope's bundles.
+	prunedName = "pruned"
 	// openSuffix lets a restore find the open envelopes from a listing.
 	openSuffix = ".open"
 	// supersededSuffix follows the name of a bundle whose branch the cluster has replaced by another.
@@ -30,19 +31,73 @@ type BundleName struct {
 	IsSuperseded bool
 }
 
-// Entry lists the objects of one envelope.
+func (n BundleName) getObjectName() string {
+	if n.IsOpen {
+		return n.String() + openSuffix
+	}
+	return n.String()
+}
+
+func parseBundleName(objectName string) (name BundleName, isMark, isValid bool) {
+	text, isMark := strings.CutSuffix(objectName, supersededSuffix)
+	text, isOpen := strings.CutSuffix(text, openSuffix)
+	parsed, err := bundle.ParseName(text)
+	return BundleName{Name: parsed, IsOpen: isOpen}, isMark, err == nil
+}
+
+// Entry lists the objects of one envelope. A method that writes or deletes one updates the entry that it is given.
 type Entry struct {
-	Shard        ids.Shard
-	Key          ids.EnvelopeKey
-	Bundles      []BundleName
-	HasTombstone bool
+	Shard                  ids.Shard
+	Key                    ids.EnvelopeKey
+	Bundles                []BundleName
+	HasTombstone, IsPruned bool
+	// Discrepancy is set only by an Inventory.
+	Discrepancy
+	// objectNames is sorted, and never changed in place.
+	objectNames []string
+}
+
+func newEntry(shard ids.Shard, key ids.EnvelopeKey, objectNames []string) Entry {
+	entry := Entry{Shard: shard, Key: key}
+	entry.setObjectNames(objectNames)
+	return entry
+}
+
+func (e *Entry) setObjectNames(objectNames []string) {
+	e.objectNames, e.Bundles = objectNames, nil
+	e.HasTombstone, e.IsPruned = slices.Contains(objectNames, tombstoneName), slices.Contains(objectNames, prunedName)
+	for _, objectName := range objectNames {
+		if name, isMark, isValid := parseBundleName(objectName); isValid && !isMark {
+			name.IsSuperseded = slices.Contains(objectNames, objectName+supersededSuffix)
+			e.Bundles = append(e.Bundles, name)
+		}
+	}
+}
+
+// addObject adds the name unless putErr, which it returns, is set.
+func (e *Entry) addObject(objectName string, putErr error) error {
+	if putErr == nil {
+		e.setObjectNames(slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.objectNames, []string{objectName})))))
+	}
+	return putErr
 }
 
 // IsEmpty reports whether the repository has nothing of the envelope.
-func (e Entry) IsEmpty() bool { return len(e.Bundles) == 0 && !e.HasTombstone }
+func (e Entry) IsEmpty() bool { return len(e.objectNames) == 0 }
 
-// FindNewestBundle returns the highest version of the branch that the cluster had last.
+// HasOnlyTombstone reports whether the envelope is purged, and its bundles are deleted or were never stored.
+func (e Entry) HasOnlyTombstone() bool { return e.HasTombstone && (e.IsPruned || len(e.Bundles) == 0) }
+
+// HasSameObjects ignores the Discrepancy.
+func (e Entry) HasSameObjects(other Entry) bool {
+	return slices.Equal(e.objectNames, other.objectNames)
+}
+
+// FindNewestBundle returns the highest version of the branch that the cluster had last. It ignores what an interrupted prune has left.
 func (e Entry) FindNewestBundle() (newest BundleName, isFound bool) {
+	if e.IsPruned {
+		return newest, false
+	}
 	for _, name := range e.Bundles {
 		if !isFound || newest.IsSuperseded && !name.IsSuperseded || newest.IsSuperseded == name.IsSuperseded && name.Version > newest.Version {
 			newest, isFound = name, true
@@ -55,76 +110,55 @@ func getShardPrefix(shard ids.Shard) string { return fmt.Sprintf("%s%d/", envelo
 
 func (e Entry) getPrefix() string { return getShardPrefix(e.Shard) + backupapi.FormatKey(e.Key) + "/" }
 
-func (e Entry) getBundleKey(name BundleName) string {
-	if name.IsOpen {
-		return e.getPrefix() + name.String() + openSuffix
-	}
-	return e.getPrefix() + name.String()
-}
-
-// addObject takes the names in ascending order, and ignores one that no run writes.
-func (e *Entry) addObject(objectName string) {
-	text, isMark := strings.CutSuffix(objectName, supersededSuffix)
-	text, isOpen := strings.CutSuffix(text, openSuffix)
-	name, err := bundle.ParseName(text)
-	switch lastIndex := len(e.Bundles) - 1; {
-	case objectName == tombstoneName:
-		e.HasTombstone = true
-	case err != nil:
-	case !isMark:
-		e.Bundles = append(e.Bundles, BundleName{Name: name, IsOpen: isOpen})
-	case lastIndex >= 0 && e.Bundles[lastIndex].Name == name:
-		e.Bundles[lastIndex].IsSuperseded = true
-	}
-}
-
-// ListEntries yields the envelopes of shard whose keys start with keyPrefix, in ascending order. It ends after an error.
-func (r *Repository) ListEntries(ctx context.Context, shard ids.Shard, keyPrefix []byte) iter.Seq2[Entry, error] {
-	shardPrefix := getShardPrefix(shard)
-	prefix := fmt.Sprintf("%s%x", shardPrefix, keyPrefix)
+// listDirectories groups the objects parent/KEY/NAME whose KEY starts with keyPrefix. It ignores an invalid KEY or NAME.
+func (r *Repository) listDirectories(ctx context.Context, parent string, keyPrefix []byte, isValidName func(string) bool) directories {
+	prefix := fmt.Sprintf("%s%x", parent, keyPrefix)
 	if len(keyPrefix) == ids.EnvelopeKeyLength {
 		prefix += "/" // A directory store then reads no other envelope's name.
 	}
-	return func(yield func(Entry, error) bool) {
-		var entry Entry
+	return func(yield func(directory, error) bool) {
+		var current directory
 		for objectKey, err := range r.listKeys(ctx, prefix, "") {
 			if err != nil {
-				yield(Entry{}, err)
+				yield(directory{}, err)
 				return
 			}
-			keyText, objectName, _ := strings.Cut(objectKey[len(shardPrefix):], "/")
-			key, err := backupapi.ParseKey(keyText)
-			if err != nil {
+			key, name, _ := strings.Cut(objectKey[len(parent):], "/")
+			if _, err := backupapi.ParseKey(key); err != nil || !isValidName(name) {
 				continue
 			}
-			if key != entry.Key {
-				if !entry.IsEmpty() && !yield(entry, nil) {
+			if key != current.key {
+				if current.key != "" && !yield(current, nil) {
 					return
 				}
-				entry = Entry{Shard: shard, Key: key}
+				current = directory{key: key}
 			}
-			entry.addObject(objectName)
+			current.names = append(current.names, name)
 		}
-		if !entry.IsEmpty() {
-			yield(entry, nil)
+		if current.key != "" {
+			yield(current, nil)
 		}
 	}
+}
+
+func (r *Repository) listEnvelopeDirectories(ctx context.Context, shard ids.Shard, keyPrefix []byte) directories {
+	return r.listDirectories(ctx, getShardPrefix(shard), keyPrefix, func(name string) bool {
+		_, _, isBundle := parseBundleName(name)
+		return isBundle || name == tombstoneName || name == prunedName
+	})
 }
 
 // ReadEntry returns an empty entry for an unknown envelope.
 func (r *Repository) ReadEntry(ctx context.Context, source Source, key ids.EnvelopeKey) (Entry, error) {
 	shard := key.GetID().GetShard(source.ShardCount)
-	for entry, err := range r.ListEntries(ctx, shard, key[:]) {
-		return entry, err
+	for listed, err := range r.listEnvelopeDirectories(ctx, shard, key[:]) {
+		return newEntry(shard, key, listed.names), err
 	}
 	return Entry{Shard: shard, Key: key}, nil
 }
 
-// ErrUnknownEnvelope is wrapped by the error of FindEntry.
-var ErrUnknownEnvelope = errors.New("the repository has no envelope")
-
-// FindEntry looks id up under each tenant of its shard. An id depends on its tenant, so no two tenants share one.
-func (r *Repository) FindEntry(ctx context.Context, source Source, id ids.EnvelopeID) (Entry, error) {
+// findListedEntry looks id up under each tenant of its shard.
+func (r *Repository) findListedEntry(ctx context.Context, source Source, id ids.EnvelopeID) (Entry, error) {
 	shardPrefix := getShardPrefix(id.GetShard(source.ShardCount))
 	for startAfter := ""; ; {
 		objectKey, err := r.findFirstKey(ctx, shardPrefix, startAfter)
@@ -144,15 +178,70 @@ func (r *Repository) FindEntry(ctx context.Context, source Source, id ids.Envelo
 	}
 }
 
+func (r *Repository) eraseEntryObjects(ctx context.Context, entry *Entry, namePrefix string) error {
+	err := r.eraseObjects(ctx, entry.getPrefix()+namePrefix)
+	if err == nil {
+		entry.setObjectNames(slices.DeleteFunc(slices.Clone(entry.objectNames), func(name string) bool { return strings.HasPrefix(name, namePrefix) }))
+	}
+	return err
+}
+
+func (r *Repository) putMark(ctx context.Context, entry *Entry, objectName string) error {
+	return entry.addObject(objectName, r.putBytes(ctx, entry.getPrefix()+objectName, nil))
+}
+
 // DeleteBundle also deletes its mark.
-func (r *Repository) DeleteBundle(ctx context.Context, entry Entry, name BundleName) error {
-	return r.eraseObjects(ctx, entry.getBundleKey(name))
+func (r *Repository) DeleteBundle(ctx context.Context, entry *Entry, name BundleName) error {
+	return r.eraseEntryObjects(ctx, entry, name.getObjectName())
 }
 
 // MarkSuperseded keeps FindNewestBundle from choosing a bundle, or with isSuperseded false allows that again.
-func (r *Repository) MarkSuperseded(ctx context.Context, entry Entry, name BundleName, isSuperseded bool) error {
+func (r *Repository) MarkSuperseded(ctx context.Context, entry *Entry, name BundleName, isSuperseded bool) error {
 	if isSuperseded {
-		return r.putBytes(ctx, entry.getBundleKey(name)+supersededSuffix, nil)
+		return r.putMark(ctx, entry, name.getObjectName()+supersededSuffix)
 	}
-	return r.eraseObjects(ctx, entry.getBundleKey(name)+supersededSuffix)
+	return r.eraseEntryObjects(ctx, entry, name.getObjectName()+supersededSuffix)
+}
+
+// PruneBundles deletes all bundles of a purged envelope. It needs an exclusive lock.
+func (r *Repository) PruneBundles(ctx context.Context, entry Entry) error {
+	err := r.putMark(ctx, &entry, prunedName)
+	for _, name := range entry.Bundles {
+		if err == nil {
+			err = r.DeleteBundle(ctx, &entry, name)
+		}
+	}
+	return err
+}
+
+func (e Entry) listMarks() []string {
+	return slices.DeleteFunc(slices.Clone(e.objectNames), func(name string) bool { return name != prunedName && !strings.HasSuffix(name, supersededSuffix) })
+}
+
+func (r *Repository) verifyName(ctx context.Context, objectKey string) error {
+	return r.readBytes(ctx, objectKey, func([]byte) error { return nil })
+}
+
+// VerifyMarks checks that a command has written each mark of entry.
+func (r *Repository) VerifyMarks(ctx context.Context, entry Entry) (err error) {
+	for _, name := range entry.listMarks() {
+		if err == nil {
+			err = r.verifyName(ctx, entry.getPrefix()+name)
+		}
+	}
+	return err
+}
+
+// DeleteDamagedMarks is part of a repair.
+func (r *Repository) DeleteDamagedMarks(ctx context.Context, entry *Entry) error {
+	for _, name := range entry.listMarks() {
+		err := r.verifyName(ctx, entry.getPrefix()+name)
+		if err != nil && ignoreDamage(err) == nil {
+			err = r.eraseEntryObjects(ctx, entry, name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -15,17 +15,18 @@ import (
 )
 
 // PutBundle stores a bundle whose Header.Record is an encoded backupapi.Record.
-func (r *Repository) PutBundle(ctx context.Context, entry Entry, built *bundle.Bundle, isOpen bool) error {
-	return r.putObject(ctx, entry.getBundleKey(BundleName{Name: built.Name, IsOpen: isOpen}), built.Size, built.NewReader())
+func (r *Repository) PutBundle(ctx context.Context, entry *Entry, built *bundle.Bundle, isOpen bool) error {
+	objectName := BundleName{Name: built.Name, IsOpen: isOpen}.getObjectName()
+	return entry.addObject(objectName, r.putObject(ctx, entry.getPrefix()+objectName, built.Size, built.NewReader()))
 }
 
 // PutTombstone takes a record that has a tombstone.
-func (r *Repository) PutTombstone(ctx context.Context, entry Entry, record *backupapi.Record) error {
+func (r *Repository) PutTombstone(ctx context.Context, entry *Entry, record *backupapi.Record) error {
 	encoded, err := record.MarshalVT()
 	if err != nil {
 		return err
 	}
-	return r.putBytes(ctx, entry.getPrefix()+tombstoneName, encoded)
+	return entry.addObject(tombstoneName, r.putBytes(ctx, entry.getPrefix()+tombstoneName, encoded))
 }
 
 // ReadTombstone returns a record that has a tombstone.
@@ -58,9 +59,9 @@ func ListSharedRoots(tenant ids.Tenant, files bundle.FileTable) (roots []ids.Fil
 	return roots
 }
 
-// ReadSharedRoots is ListSharedRoots for a stored bundle. It reads only the manifest.
-func (r *Repository) ReadSharedRoots(ctx context.Context, entry Entry, name BundleName) (roots []ids.FileInfo, err error) {
-	err = r.readObject(ctx, entry.getBundleKey(name), func(plaintext io.Reader) error {
+// readManifest does not read the files.
+func (r *Repository) readManifest(ctx context.Context, entry Entry, name BundleName, decode func(*bundle.Manifest) error) error {
+	return r.readObject(ctx, entry.getPrefix()+name.getObjectName(), func(plaintext io.Reader) error {
 		manifest, err := bundle.ReadManifest(plaintext)
 		if err != nil {
 			return err
@@ -68,6 +69,18 @@ func (r *Repository) ReadSharedRoots(ctx context.Context, entry Entry, name Bund
 		if manifest.EnvelopeKey != entry.Key || manifest.StepHash != name.StepHash {
 			return errors.New("it is another bundle than its name says")
 		}
+		return decode(manifest)
+	})
+}
+
+func (r *Repository) readRecord(ctx context.Context, entry Entry, name BundleName) (*backupapi.Record, error) {
+	record := &backupapi.Record{}
+	return record, r.readManifest(ctx, entry, name, func(manifest *bundle.Manifest) error { return record.UnmarshalVT(manifest.Record) })
+}
+
+// ReadSharedRoots is ListSharedRoots for a stored bundle.
+func (r *Repository) ReadSharedRoots(ctx context.Context, entry Entry, name BundleName) (roots []ids.FileInfo, err error) {
+	err = r.readManifest(ctx, entry, name, func(manifest *bundle.Manifest) error {
 		roots = ListSharedRoots(entry.Key.GetTenant(), manifest.Files)
 		return nil
 	})
@@ -75,7 +88,7 @@ func (r *Repository) ReadSharedRoots(ctx context.Context, entry Entry, name Bund
 }
 
 func (r *Repository) readBundle(ctx context.Context, entry Entry, name BundleName, sealKeys jose.JSONWebKeySet, loaded *Envelope) error {
-	return r.readObject(ctx, entry.getBundleKey(name), func(plaintext io.Reader) error {
+	return r.readObject(ctx, entry.getPrefix()+name.getObjectName(), func(plaintext io.Reader) error {
 		manifest, err := bundle.Verify(plaintext, name.Name, func(root bundle.File, content io.Reader) error {
 			if loaded.rootOffsets == nil {
 				return nil

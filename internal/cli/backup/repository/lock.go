@@ -37,6 +37,15 @@ func (l *Lock) Release(ctx context.Context) error {
 	return l.repository.eraseObjects(ctx, l.objectKey)
 }
 
+func (l *Lock) isOnlyLock(ctx context.Context) (bool, error) {
+	for objectKey, err := range l.repository.listKeys(ctx, locksPrefix, "") {
+		if objectKey != l.objectKey {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 func (r *Repository) putLock(ctx context.Context, prefix string) (*Lock, error) {
 	lock := &Lock{r, prefix + rand.Text()}
 	hostName, _ := os.Hostname() // The name is only a hint for the operator.

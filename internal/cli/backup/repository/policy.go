@@ -5,10 +5,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"iter"
+	"regexp"
+	"strconv"
 	"strings"
 
-	"serafin.example/store/internal/archive/objectstore"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/backupapi"
 	"serafin.example/store/internal/domain/custody"
@@ -18,34 +18,70 @@ import (
 // its own object includes, so concurrent runs lose no hold.
 const policiesPrefix = "policies/"
 
+// validPolicyName starts with a generation, which exceeds those of the objects that the object includes.
+var validPolicyName = regexp.MustCompile(`^\d+-\w+$`)
+
+// PolicyEntry lists the objects of one subject.
+type PolicyEntry struct {
+	Subject ids.EnvelopeKey
+	// Discrepancy is set only by an Inventory.
+	Discrepancy
+	objectNames []string
+}
+
+func parseGeneration(objectName string) uint64 {
+	text, _, _ := strings.Cut(objectName, "-")
+	generation, _ := strconv.ParseUint(text, 10, 63) // An overflow gives the highest value.
+	return generation
+}
+
+func (e PolicyEntry) getGeneration() (generation uint64) {
+	for _, name := range e.objectNames {
+		generation = max(generation, parseGeneration(name))
+	}
+	return generation
+}
+
 func getPolicyPrefix(subject ids.EnvelopeKey) string {
 	return policiesPrefix + backupapi.FormatKey(subject) + "/"
 }
 
-// readPolicyObjects returns the join of the intact objects and all keys, also with an error that wraps ErrDamaged.
-func (r *Repository) readPolicyObjects(ctx context.Context, subject ids.EnvelopeKey) (policy *custody.Policy, objectKeys []string, damage error) {
-	for objectKey, err := range r.listKeys(ctx, getPolicyPrefix(subject), "") {
-		if err == nil {
-			err = r.readBytes(ctx, objectKey, func(encoded []byte) error {
-				item := &backupapi.ScanItem{}
-				if item.UnmarshalVT(encoded) != nil || string(item.EnvelopeKey) != string(subject[:]) || !item.Policy.IsValid() {
-					return errors.New("it is not the policy that its name says")
-				}
-				policy = custody.Join(policy, item.Policy)
-				return nil
-			})
-		}
+func (r *Repository) listPolicyDirectories(ctx context.Context, keyPrefix []byte) directories {
+	return r.listDirectories(ctx, policiesPrefix, keyPrefix, validPolicyName.MatchString)
+}
+
+func (r *Repository) readPolicyEntry(ctx context.Context, subject ids.EnvelopeKey) (PolicyEntry, error) {
+	for listed, err := range r.listPolicyDirectories(ctx, subject[:]) {
+		return PolicyEntry{Subject: subject, objectNames: listed.names}, err
+	}
+	return PolicyEntry{Subject: subject}, nil
+}
+
+// readPolicyObjects returns the join of the intact objects, also with an error that wraps ErrDamaged.
+func (r *Repository) readPolicyObjects(ctx context.Context, subject ids.EnvelopeKey) (policy *custody.Policy, entry PolicyEntry, damage error) {
+	entry, err := r.readPolicyEntry(ctx, subject)
+	if err != nil {
+		return nil, entry, err
+	}
+	for _, name := range entry.objectNames {
+		err := r.readBytes(ctx, getPolicyPrefix(subject)+name, func(encoded []byte) error {
+			stored := &custody.Policy{}
+			if stored.UnmarshalVT(encoded) != nil || !stored.IsValid() {
+				return errors.New("it is not a policy")
+			}
+			policy = custody.Join(policy, stored)
+			return nil
+		})
 		switch {
-		case errors.Is(err, objectstore.ErrNotFound) && ctx.Err() == nil:
+		case IsMissingObject(err) && ctx.Err() == nil:
 			return r.readPolicyObjects(ctx, subject) // A run has replaced the object since the listing.
 		case errors.Is(err, ErrDamaged):
 			damage = err
 		case err != nil:
-			return nil, nil, err
+			return nil, entry, err
 		}
-		objectKeys = append(objectKeys, objectKey)
 	}
-	return policy, objectKeys, damage
+	return policy, entry, damage
 }
 
 // ReadPolicy returns nil for a subject without one.
@@ -54,59 +90,26 @@ func (r *Repository) ReadPolicy(ctx context.Context, subject ids.EnvelopeKey) (*
 	return policy, err
 }
 
-// JoinPolicy adds the placements and releases of live. Damaged objects are an error unless replacesDamage is set.
-func (r *Repository) JoinPolicy(ctx context.Context, subject ids.EnvelopeKey, live *custody.Policy, replacesDamage bool) (isChanged, isNew bool, err error) {
-	stored, objectKeys, err := r.readPolicyObjects(ctx, subject)
-	if err == nil && stored.Includes(live) || err != nil && (!replacesDamage || !errors.Is(err, ErrDamaged)) {
-		return false, false, err
+// JoinPolicy adds the placements and releases of live, and returns the resulting objects. Damaged objects are an error unless replacesDamage is set.
+func (r *Repository) JoinPolicy(ctx context.Context, subject ids.EnvelopeKey, live *custody.Policy, replacesDamage bool) (_ PolicyEntry, isChanged bool, _ error) {
+	stored, previous, err := r.readPolicyObjects(ctx, subject)
+	if err == nil && stored.Includes(live) && len(previous.objectNames) <= 1 || err != nil && (!replacesDamage || !errors.Is(err, ErrDamaged)) {
+		return previous, false, err
 	}
-	return true, len(objectKeys) == 0, r.replacePolicyObjects(ctx, subject, custody.Join(stored, live), objectKeys)
-}
-
-func (r *Repository) replacePolicyObjects(ctx context.Context, subject ids.EnvelopeKey, policy *custody.Policy, objectKeys []string) error {
-	encoded, err := (&backupapi.ScanItem{EnvelopeKey: subject[:], Policy: policy}).MarshalVT()
+	newName := fmt.Sprintf("%d-%s", previous.getGeneration()+1, rand.Text())
+	encoded, err := custody.Join(stored, live).MarshalVT()
 	if err == nil {
-		err = r.putBytes(ctx, getPolicyPrefix(subject)+rand.Text(), encoded)
+		err = r.putBytes(ctx, getPolicyPrefix(subject)+newName, encoded)
 	}
-	for _, objectKey := range objectKeys {
+	for _, name := range previous.objectNames {
 		if err == nil {
-			err = r.eraseObjects(ctx, objectKey)
+			err = r.eraseObjects(ctx, getPolicyPrefix(subject)+name)
 		}
 	}
-	return err
+	return PolicyEntry{Subject: subject, objectNames: []string{newName}}, true, err
 }
 
-// ClearPolicy is part of pruning a purged envelope, because the name of a hold may be personal data. An empty policy remains.
-func (r *Repository) ClearPolicy(ctx context.Context, subject ids.EnvelopeKey) error {
-	stored, objectKeys, err := r.readPolicyObjects(ctx, subject)
-	if !errors.Is(err, ErrDamaged) && stored.SizeVT() == 0 {
-		return err
-	}
-	return r.replacePolicyObjects(ctx, subject, &custody.Policy{}, objectKeys)
-}
-
-// ListPolicySubjects yields the subjects that start with keyPrefix. It ends after an error.
-func (r *Repository) ListPolicySubjects(ctx context.Context, keyPrefix []byte) iter.Seq2[ids.EnvelopeKey, error] {
-	return func(yield func(ids.EnvelopeKey, error) bool) {
-		var previous ids.EnvelopeKey
-		for objectKey, err := range r.listKeys(ctx, fmt.Sprintf("%s%x", policiesPrefix, keyPrefix), "") {
-			keyText, _, _ := strings.Cut(strings.TrimPrefix(objectKey, policiesPrefix), "/")
-			if subject, parseErr := backupapi.ParseKey(keyText); err != nil || parseErr == nil && subject != previous {
-				if previous = subject; !yield(subject, err) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// CountPolicySubjects lists all policies.
-func (r *Repository) CountPolicySubjects(ctx context.Context) (count int64, _ error) {
-	for _, err := range r.ListPolicySubjects(ctx, nil) {
-		if err != nil {
-			return 0, err
-		}
-		count++
-	}
-	return count, nil
+// DeletePolicy is part of pruning a purged envelope, because the name of a hold may be personal data.
+func (r *Repository) DeletePolicy(ctx context.Context, subject ids.EnvelopeKey) error {
+	return r.eraseObjects(ctx, getPolicyPrefix(subject))
 }

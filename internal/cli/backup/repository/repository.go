@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 	"sync/atomic"
 
 	"filippo.io/age"
@@ -115,8 +116,13 @@ func (r *Repository) putObject(ctx context.Context, objectKey string, size int64
 	return wrapStoreError(err)
 }
 
-func (r *Repository) putBytes(ctx context.Context, objectKey string, plaintext []byte) error {
-	return r.putObject(ctx, objectKey, int64(len(plaintext)), bytes.NewReader(plaintext))
+// putNamedObject starts the plaintext with a line that has objectKey, so that no other object can take its place. The key of a bundle or a root has the hash instead.
+func (r *Repository) putNamedObject(ctx context.Context, objectKey string, size int64, content io.Reader) error {
+	return r.putObject(ctx, objectKey, int64(len(objectKey))+1+size, io.MultiReader(strings.NewReader(objectKey+"\n"), content))
+}
+
+func (r *Repository) putBytes(ctx context.Context, objectKey string, content []byte) error {
+	return r.putNamedObject(ctx, objectKey, int64(len(content)), bytes.NewReader(content))
 }
 
 // storeReader tells a failure of the store from damage that a later stage finds.
@@ -157,8 +163,20 @@ func (r *Repository) readObject(ctx context.Context, objectKey string, decode fu
 	return newDamageError(objectKey, err)
 }
 
-func (r *Repository) readBytes(ctx context.Context, objectKey string, decode func([]byte) error) error {
+func (r *Repository) readNamedObject(ctx context.Context, objectKey string, decode func(io.Reader) error) error {
 	return r.readObject(ctx, objectKey, func(plaintext io.Reader) error {
+		firstLine, err := io.ReadAll(io.LimitReader(plaintext, int64(len(objectKey))+1))
+		if err != nil {
+			return err
+		} else if string(firstLine) != objectKey+"\n" {
+			return errors.New("it has the content of another object")
+		}
+		return decode(plaintext)
+	})
+}
+
+func (r *Repository) readBytes(ctx context.Context, objectKey string, decode func([]byte) error) error {
+	return r.readNamedObject(ctx, objectKey, func(plaintext io.Reader) error {
 		encoded, err := io.ReadAll(plaintext)
 		if err != nil {
 			return err
@@ -184,6 +202,11 @@ func (r *Repository) findFirstKey(ctx context.Context, prefix, startAfter string
 		return objectKey, err
 	}
 	return "", nil
+}
+
+func (r *Repository) hasObject(ctx context.Context, objectKey string) (bool, error) {
+	first, err := r.findFirstKey(ctx, objectKey, "")
+	return first == objectKey, err
 }
 
 func (r *Repository) eraseObjects(ctx context.Context, prefix string) error {

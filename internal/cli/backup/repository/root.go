@@ -34,14 +34,36 @@ func CopyFile(destination io.Writer, source io.Reader, file ids.FileInfo) error 
 	return err
 }
 
+func getReferenceKey(root ids.FileKey, envelope ids.EnvelopeKey) string {
+	return getRootPrefix(root) + referenceNamePrefix + backupapi.FormatKey(envelope)
+}
+
+// formatReference returns the key of a reference in the inventory.
+func formatReference(root ids.FileKey, envelope ids.EnvelopeKey) string {
+	return fmt.Sprintf("%x%x", root, envelope)
+}
+
+func parseReference(text string) (ids.FileKey, ids.EnvelopeKey, error) {
+	decoded, _ := hex.DecodeString(text)
+	if len(decoded) != ids.FileKeyLength+ids.EnvelopeKeyLength {
+		return ids.FileKey{}, ids.EnvelopeKey{}, fmt.Errorf("%.200q is not the key of a reference", text)
+	}
+	return ids.FileKey(decoded), ids.EnvelopeKey(decoded[ids.FileKeyLength:]), nil
+}
+
+// VerifyRootReference checks what PutRootReference has written.
+func (r *Repository) VerifyRootReference(ctx context.Context, root ids.FileKey, envelope ids.EnvelopeKey) error {
+	return r.verifyName(ctx, getReferenceKey(root, envelope))
+}
+
 // PutRootReference records that a bundle of envelope may need root.
 func (r *Repository) PutRootReference(ctx context.Context, root ids.FileKey, envelope ids.EnvelopeKey) error {
-	return r.putBytes(ctx, getRootPrefix(root)+referenceNamePrefix+backupapi.FormatKey(envelope), nil)
+	return r.putBytes(ctx, getReferenceKey(root, envelope), nil)
 }
 
 // DeleteRootReference needs an exclusive lock.
 func (r *Repository) DeleteRootReference(ctx context.Context, root ids.FileKey, envelope ids.EnvelopeKey) error {
-	return r.eraseObjects(ctx, getRootPrefix(root)+referenceNamePrefix+backupapi.FormatKey(envelope))
+	return r.eraseObjects(ctx, getReferenceKey(root, envelope))
 }
 
 // ListRootReferences ends after an error.
@@ -58,9 +80,7 @@ func (r *Repository) ListRootReferences(ctx context.Context, root ids.FileKey) i
 
 // HasRoot does not read the root's bytes.
 func (r *Repository) HasRoot(ctx context.Context, root ids.FileKey) (bool, error) {
-	objectKey := getRootPrefix(root) + rootContentName
-	first, err := r.findFirstKey(ctx, objectKey, "")
-	return first == objectKey, err
+	return r.hasObject(ctx, getRootPrefix(root)+rootContentName)
 }
 
 // PutRoot stores content once it has matched the hash of root.

@@ -1,7 +1,9 @@
 package repository
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -9,8 +11,6 @@ import (
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
-
-	"serafin.example/store/internal/archive/objectstore"
 )
 
 const (
@@ -25,12 +25,15 @@ type Source struct {
 	ShardCount int    `json:"shard_count"`
 }
 
-// Checkpoint is the progress of the runs. Any stored version is valid, so concurrent runs may replace each other's.
+// Checkpoint is the progress of the runs. Its inventory covers its cursors, so concurrent runs may replace each other's.
 type Checkpoint struct {
+	// ID is random, and changes with each write.
+	ID string `json:"id"`
 	// Shards is indexed by shard.
 	Shards []ShardCheckpoint `json:"shards"`
-	// MinPolicyCount reveals deleted policies, because a subject that has one always keeps one.
-	MinPolicyCount int64 `json:"min_policy_count,omitempty"`
+	// Inventory has the segments of each section, oldest first.
+	Inventory  map[Section][]Segment `json:"inventory"`
+	SealKeyIDs []string              `json:"seal_key_ids,omitempty"`
 	// CompleteTime is when the last complete run began.
 	CompleteTime time.Time `json:"complete_time,omitzero"`
 }
@@ -41,8 +44,6 @@ type ShardCheckpoint struct {
 	Cursor []byte `json:"cursor,omitempty"`
 	// PendingKeys holds the ids.EnvelopeKey values that could not be read.
 	PendingKeys [][]byte `json:"pending_keys,omitempty"`
-	// MinEntryCount reveals deleted objects, because an envelope that has a bundle or a tombstone always keeps one.
-	MinEntryCount int64 `json:"min_entry_count,omitempty"`
 }
 
 func (r *Repository) putJSON(ctx context.Context, objectKey string, value any) error {
@@ -59,12 +60,15 @@ func (r *Repository) readJSON(ctx context.Context, objectKey string, value any) 
 
 // ReadSource returns the zero value before the first run.
 func (r *Repository) ReadSource(ctx context.Context) (source Source, err error) {
-	if err = r.readJSON(ctx, sourceKey, &source); errors.Is(err, objectstore.ErrNotFound) {
-		if first, listErr := r.findFirstKey(ctx, sealKeysPrefix, ""); first == "" {
-			return source, listErr
+	if err = r.readJSON(ctx, sourceKey, &source); !IsMissingObject(err) {
+		return source, err
+	}
+	for _, prefix := range []string{sealKeysPrefix, segmentsPrefix, envelopesPrefix, policiesPrefix} {
+		if first, listErr := r.findFirstKey(ctx, prefix, ""); first != "" || listErr != nil {
+			return source, cmp.Or(listErr, r.readJSON(ctx, sourceKey, &source)) // The first run may have begun meanwhile.
 		}
 	}
-	return source, err
+	return source, nil
 }
 
 // PutSource binds the repository to a cluster, with an empty checkpoint.
@@ -77,7 +81,7 @@ func (r *Repository) PutSource(ctx context.Context, source Source) error {
 
 // NewCheckpoint returns the checkpoint before the first run.
 func NewCheckpoint(source Source) *Checkpoint {
-	return &Checkpoint{Shards: make([]ShardCheckpoint, source.ShardCount)}
+	return &Checkpoint{Shards: make([]ShardCheckpoint, source.ShardCount), Inventory: map[Section][]Segment{}}
 }
 
 // ReadCheckpoint takes the result of ReadSource.
@@ -92,14 +96,29 @@ func (r *Repository) ReadCheckpoint(ctx context.Context, source Source) (*Checkp
 	return checkpoint, nil
 }
 
-// PutCheckpoint replaces the checkpoint.
+// PutCheckpoint sets checkpoint.ID.
 func (r *Repository) PutCheckpoint(ctx context.Context, checkpoint *Checkpoint) error {
+	checkpoint.ID = rand.Text()
 	return r.putJSON(ctx, checkpointKey, checkpoint)
 }
 
 // PutSealKey stores the public part of key. Each key has its own object, so no run can remove one.
 func (r *Repository) PutSealKey(ctx context.Context, key jose.JSONWebKey) error {
-	return r.putJSON(ctx, fmt.Sprintf("%s%x", sealKeysPrefix, sha256.Sum256([]byte(key.KeyID))), key.Public())
+	return r.putJSON(ctx, getSealKeyObjectKey(key.KeyID), key.Public())
+}
+
+func getSealKeyObjectKey(keyID string) string {
+	return fmt.Sprintf("%s%x", sealKeysPrefix, sha256.Sum256([]byte(keyID)))
+}
+
+// CheckSealKeys takes a result of ReadSealKeys that is not older than the checkpoint.
+func (c *Checkpoint) CheckSealKeys(keys jose.JSONWebKeySet) error {
+	for _, keyID := range c.SealKeyIDs {
+		if len(keys.Key(keyID)) == 0 {
+			return newDamageError(getSealKeyObjectKey(keyID), errMissingObject)
+		}
+	}
+	return nil
 }
 
 // ReadSealKeys returns the intact keys, also with an error that wraps ErrDamaged.

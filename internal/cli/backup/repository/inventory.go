@@ -1,0 +1,319 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/backupapi"
+)
+
+var (
+	errUnexpectedObject = errors.New("no run has recorded it, so it was put back or the checkpoint was rolled back")
+	errMissingObject    = errors.New("a run has stored it, but it is missing")
+)
+
+// Discrepancy is the result of comparing the objects of an envelope or a policy with the inventory. Its errors wrap ErrDamaged.
+type Discrepancy struct {
+	// IsRecorded means that the inventory has exactly the listed objects.
+	IsRecorded bool
+	// MissingErr names an object that no other has replaced, so the remaining ones may be outdated.
+	MissingErr error
+	// UnexpectedErr names an object that is not in the inventory, although all runs have finished.
+	UnexpectedErr error
+}
+
+// GetDamage returns nil if the objects are those that the runs have stored.
+func (d Discrepancy) GetDamage() error { return cmp.Or(d.MissingErr, d.UnexpectedErr) }
+
+// Inventory compares listings with the names that the runs have recorded. It needs no lock, and is safe for concurrent use.
+type Inventory struct {
+	repository *Repository
+	source     Source
+	// reportDamage receives the damage of the inventory itself.
+	reportDamage func(error)
+	// firstCheckpoint is nil if it is damaged.
+	firstCheckpoint *Checkpoint
+	checkpoint      atomic.Pointer[Checkpoint]
+	// isIncomplete means that an object may be newer than its record.
+	isIncomplete atomic.Bool
+}
+
+// OpenInventory takes the result of ReadSource.
+func (r *Repository) OpenInventory(ctx context.Context, source Source, reportDamage func(error)) (*Inventory, error) {
+	checkpoint, err := r.ReadCheckpoint(ctx, source)
+	inventory := &Inventory{repository: r, source: source, reportDamage: reportDamage, firstCheckpoint: checkpoint}
+	if errors.Is(err, ErrDamaged) {
+		reportDamage(err)
+		inventory.isIncomplete.Store(true)
+		checkpoint, err = NewCheckpoint(source), nil
+	}
+	inventory.checkpoint.Store(checkpoint)
+	return inventory, err
+}
+
+// GetCheckpoint returns nil if it is damaged.
+func (i *Inventory) GetCheckpoint() *Checkpoint { return i.firstCheckpoint }
+
+// loadSection follows a concurrent run that has merged the segments.
+func (i *Inventory) loadSection(ctx context.Context, section Section) (loadedSegments, error) {
+	for {
+		checkpoint := i.checkpoint.Load()
+		loaded, err := i.repository.loadSegments(ctx, checkpoint.Inventory[section])
+		if !errors.Is(err, ErrDamaged) {
+			return loaded, err
+		}
+		current, readErr := i.repository.ReadCheckpoint(ctx, i.source)
+		if i.isIncomplete.Store(true); readErr != nil {
+			return loaded, readErr
+		} else if slices.Equal(current.Inventory[section], checkpoint.Inventory[section]) {
+			i.reportDamage(err)
+			return loaded, nil
+		}
+		loaded.releaseStorage()
+		i.checkpoint.Store(current)
+	}
+}
+
+// listRecorded yields the recorded directories whose keys start with keyPrefix.
+func (i *Inventory) listRecorded(ctx context.Context, section Section, keyPrefix string) directories {
+	return func(yield func(directory, error) bool) {
+		loaded, err := i.loadSection(ctx, section)
+		defer loaded.releaseStorage()
+		if err != nil {
+			yield(directory{}, err)
+			return
+		}
+		for recorded, err := range mergeDirectories(loaded.listSources()...) {
+			isSelected := err != nil || strings.HasPrefix(recorded.key, keyPrefix)
+			if isSelected && !yield(recorded, err) || !isSelected && recorded.key > keyPrefix {
+				return
+			}
+		}
+	}
+}
+
+// mayLackObjects reports whether a run has been in progress, or has not finished, since OpenInventory. A run creates and deletes these in the opposite order.
+func (i *Inventory) mayLackObjects(ctx context.Context) (bool, error) {
+	if i.isIncomplete.Load() {
+		return true, nil
+	}
+	lockKey, lockErr := i.repository.findFirstKey(ctx, sharedLockPrefix, "")
+	isUnfinished, markerErr := i.repository.hasObject(ctx, unfinishedRunKey)
+	current, checkpointErr := i.repository.ReadCheckpoint(ctx, i.source)
+	if err := cmp.Or(lockErr, markerErr, checkpointErr); err != nil {
+		return false, err
+	}
+	if lockKey != "" || isUnfinished || current.ID != i.firstCheckpoint.ID {
+		i.isIncomplete.Store(true)
+	}
+	return i.isIncomplete.Load(), nil
+}
+
+// compareNames calls isReplaced for each recorded name that is not listed.
+func (i *Inventory) compareNames(ctx context.Context, prefix string, recorded, listed []string, isReplaced func(name string) (bool, error)) (result Discrepancy, _ error) {
+	for _, name := range recorded {
+		if slices.Contains(listed, name) {
+			continue
+		}
+		if isReplaced, err := isReplaced(name); err != nil {
+			return result, err
+		} else if !isReplaced {
+			result.MissingErr = newDamageError(prefix+name, errMissingObject)
+		}
+	}
+	index := slices.IndexFunc(listed, func(name string) bool { return name != prunedName && !slices.Contains(recorded, name) })
+	if index < 0 {
+		return result, nil
+	}
+	mayLackObjects, err := i.mayLackObjects(ctx)
+	if !mayLackObjects {
+		result.UnexpectedErr = newDamageError(prefix+listed[index], errUnexpectedObject)
+	}
+	return result, err
+}
+
+// ListEntries is Repository.ListEntries with each Discrepancy. It also yields the envelopes of which all objects are missing.
+func (i *Inventory) ListEntries(ctx context.Context, shard ids.Shard, keyPrefix []byte) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		// The inventory is loaded first, so the listing is not older.
+		for row, err := range zipDirectories(i.listRecorded(ctx, getShardSection(shard), fmt.Sprintf("%x", keyPrefix)), i.repository.listEnvelopeDirectories(ctx, shard, keyPrefix)) {
+			var entry Entry
+			if err == nil {
+				entry, err = i.checkEntry(ctx, shard, row[0], row[1])
+			}
+			if (err != nil || !entry.IsEmpty() || entry.GetDamage() != nil) && (!yield(entry, err) || err != nil) {
+				return
+			}
+		}
+	}
+}
+
+func (i *Inventory) checkEntry(ctx context.Context, shard ids.Shard, recorded, listed directory) (Entry, error) {
+	key, err := backupapi.ParseKey(cmp.Or(recorded.key, listed.key))
+	entry := newEntry(shard, key, listed.names)
+	if err == nil && key.GetID().GetShard(i.source.ShardCount) != shard {
+		entry.MissingErr = newDamageError(entry.getPrefix(), errors.New("the envelope belongs to another shard; delete this copy"))
+		return entry, nil
+	}
+	if entry.IsRecorded = slices.Equal(recorded.names, listed.names); entry.IsRecorded || err != nil {
+		return entry, err
+	}
+	for {
+		result, err := i.compareNames(ctx, entry.getPrefix(), recorded.names, entry.objectNames, func(name string) (bool, error) {
+			return i.isEnvelopeObjectReplaced(ctx, entry, name)
+		})
+		if entry.Discrepancy = result; err != nil || result.MissingErr == nil {
+			return entry, err
+		}
+		// A listing is not atomic, and a concurrent run may have replaced the bundle again.
+		relisted, err := i.repository.ReadEntry(ctx, i.source, key)
+		if err != nil || slices.Equal(relisted.objectNames, entry.objectNames) {
+			return entry, err
+		}
+		entry = relisted
+	}
+}
+
+// isEnvelopeObjectReplaced accepts the absence of a pruned bundle, and of one whose last step is in a bundle of an unfinished run.
+func (i *Inventory) isEnvelopeObjectReplaced(ctx context.Context, entry Entry, objectName string) (bool, error) {
+	missing, isMark, isBundle := parseBundleName(objectName)
+	switch {
+	case !isBundle:
+		return false, nil
+	case entry.IsPruned:
+		err := i.repository.VerifyMarks(ctx, entry)
+		return err == nil, ignoreDamage(err)
+	case isMark && slices.Contains(entry.objectNames, missing.getObjectName()):
+		return false, nil
+	}
+	for _, name := range entry.Bundles {
+		record, err := i.repository.readRecord(ctx, entry, name)
+		if ignoreDamage(err) != nil {
+			return false, err
+		} else if err == nil && record.HasStep(missing.Version, missing.StepHash[:]) {
+			return i.mayLackObjects(ctx)
+		}
+	}
+	return false, nil
+}
+
+func ignoreDamage(err error) error {
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+// ErrUnknownEnvelope is wrapped by the error of FindEntry.
+var ErrUnknownEnvelope = errors.New("the repository has no envelope")
+
+// FindEntry looks id up under each tenant of its shard. An id depends on its tenant, so no two tenants share one.
+func (i *Inventory) FindEntry(ctx context.Context, id ids.EnvelopeID) (Entry, error) {
+	shard, idText := id.GetShard(i.source.ShardCount), backupapi.FormatKey(ids.NewEnvelopeKey(ids.Tenant{}, id))[2*len(ids.Tenant{}):]
+	var recorded directory
+	for candidate, err := range i.listRecorded(ctx, getShardSection(shard), "") {
+		if err != nil {
+			return Entry{}, err
+		} else if strings.HasSuffix(candidate.key, idText) && len(candidate.names) > 0 {
+			recorded = candidate
+			break
+		}
+	}
+	var entry Entry
+	key, err := backupapi.ParseKey(recorded.key)
+	if err == nil {
+		entry, err = i.repository.ReadEntry(ctx, i.source, key)
+	} else {
+		entry, err = i.repository.findListedEntry(ctx, i.source, id)
+	}
+	if err != nil {
+		return Entry{}, err
+	}
+	return i.checkEntry(ctx, shard, recorded, directory{backupapi.FormatKey(entry.Key), entry.objectNames})
+}
+
+// ListPolicies yields the policies whose subjects start with keyPrefix, each with its Discrepancy. It ends after an error.
+func (i *Inventory) ListPolicies(ctx context.Context, keyPrefix []byte) iter.Seq2[PolicyEntry, error] {
+	return func(yield func(PolicyEntry, error) bool) {
+		for row, err := range zipDirectories(i.listRecorded(ctx, policySection, fmt.Sprintf("%x", keyPrefix)), i.repository.listPolicyDirectories(ctx, keyPrefix)) {
+			var entry PolicyEntry
+			if err == nil {
+				entry, err = i.checkPolicy(ctx, row[0], row[1])
+			}
+			if (err != nil || len(entry.objectNames) > 0 || entry.GetDamage() != nil) && (!yield(entry, err) || err != nil) {
+				return
+			}
+		}
+	}
+}
+
+func (i *Inventory) checkPolicy(ctx context.Context, recorded, listed directory) (PolicyEntry, error) {
+	subject, err := backupapi.ParseKey(cmp.Or(recorded.key, listed.key))
+	entry := PolicyEntry{Subject: subject, objectNames: listed.names}
+	if entry.IsRecorded = slices.Equal(recorded.names, listed.names); entry.IsRecorded || err != nil {
+		return entry, err
+	}
+	envelope, err := i.repository.ReadEntry(ctx, i.source, subject)
+	if err == nil {
+		entry, err = i.repository.readPolicyEntry(ctx, subject) // A listing is not atomic.
+	}
+	if err != nil {
+		return entry, err
+	}
+	entry.Discrepancy, err = i.compareNames(ctx, getPolicyPrefix(subject), recorded.names, entry.objectNames, func(name string) (bool, error) {
+		if envelope.HasOnlyTombstone() || entry.getGeneration() <= parseGeneration(name) {
+			return envelope.HasOnlyTombstone(), nil
+		}
+		return i.mayLackObjects(ctx)
+	})
+	return entry, err
+}
+
+// VisitRootReferences calls visit for each reference that a run has written, also if it was deleted since.
+func (i *Inventory) VisitRootReferences(ctx context.Context, visit func(ids.FileKey, ids.EnvelopeKey) error) error {
+	for recorded, err := range i.listRecorded(ctx, referenceSection, "") {
+		var root ids.FileKey
+		var envelope ids.EnvelopeKey
+		if err == nil {
+			root, envelope, err = parseReference(recorded.key)
+		}
+		if err == nil {
+			err = visit(root, envelope)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifyReferenceSegments reports the damage of what VisitRootReferences reads.
+func (i *Inventory) VerifyReferenceSegments(ctx context.Context) error {
+	loaded, err := i.loadSection(ctx, referenceSection)
+	loaded.releaseStorage()
+	return err
+}
+
+var validObjectKey = regexp.MustCompile(`^(repository\.json|source|checkpoint|unfinished-run|(locks|seal-keys|inventory/\w+)/[\w-]+|` +
+	`envelopes/\d+/[0-9a-f]{66}/(tombstone|pruned|\d+(-[0-9a-f]{64}){2}(\.open)?(\.superseded)?)|policies/[0-9a-f]{66}/\d+-\w+|` +
+	`roots/[0-9a-f]{2}/[0-9a-f]+/(content|references/[0-9a-f]{66}))$`)
+
+// ReportForeignObjects reports each object with a name that no command writes or reads.
+func (i *Inventory) ReportForeignObjects(ctx context.Context) error {
+	for objectKey, err := range i.repository.listKeys(ctx, "", "") {
+		if err != nil {
+			return err
+		} else if !validObjectKey.MatchString(objectKey) {
+			i.reportDamage(newDamageError(fmt.Sprintf("%.300q", objectKey), errors.New("it does not belong to a backup; delete it")))
+		}
+	}
+	return nil
+}

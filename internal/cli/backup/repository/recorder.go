@@ -1,0 +1,212 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/backupapi"
+)
+
+const (
+	// unfinishedRunKey holds the id of the last run that has started. While it exists, the inventory may lack objects.
+	unfinishedRunKey      = "unfinished-run"
+	maxActiveSectionCount = 16
+)
+
+// Recorder adds the objects that one run has written or found to the inventory. The Record methods and CountPending are safe for concurrent use.
+// The other methods need a shared lock, and must not run concurrently.
+type Recorder struct {
+	repository *Repository
+	source     Source
+	runID      string
+	// isFirstWriter means that the inventory had all objects at the start, and wasAlone that no other process had a lock then.
+	isFirstWriter, wasAlone bool
+	// committedID is that of the checkpoint that this run has last written.
+	committedID string
+	// isOverwritten means that a concurrent run may have replaced that checkpoint by one without this run's segments.
+	isOverwritten bool
+	hasGarbage    bool
+
+	mutex        sync.Mutex
+	pending      map[Section]map[string][]string
+	pendingCount int
+}
+
+// StartRun must precede the first write of a run, which holds lock.
+func (r *Repository) StartRun(ctx context.Context, source Source, lock *Lock) (*Recorder, error) {
+	w := &Recorder{repository: r, source: source, runID: rand.Text(), pending: map[Section]map[string][]string{}}
+	var err error
+	if w.wasAlone, err = lock.isOnlyLock(ctx); err != nil {
+		return nil, err
+	}
+	isUnfinished, err := r.hasObject(ctx, unfinishedRunKey)
+	if w.isFirstWriter, w.hasGarbage = !isUnfinished, isUnfinished; err != nil {
+		return nil, err
+	}
+	return w, r.putBytes(ctx, unfinishedRunKey, []byte(w.runID))
+}
+
+func (w *Recorder) recordDirectory(section Section, recorded directory) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.pending[section] == nil {
+		w.pending[section] = map[string][]string{}
+	}
+	w.pending[section][recorded.key] = recorded.names
+	w.pendingCount++
+}
+
+// RecordEntry replaces the names that the inventory has for an envelope.
+func (w *Recorder) RecordEntry(entry Entry) {
+	w.recordDirectory(getShardSection(entry.Shard), directory{backupapi.FormatKey(entry.Key), entry.objectNames})
+}
+
+// RecordPolicy replaces the names that the inventory has for a policy.
+func (w *Recorder) RecordPolicy(entry PolicyEntry) {
+	w.recordDirectory(policySection, directory{backupapi.FormatKey(entry.Subject), entry.objectNames})
+}
+
+// RecordRootReference is for Inventory.VisitRootReferences.
+func (w *Recorder) RecordRootReference(root ids.FileKey, envelope ids.EnvelopeKey) {
+	w.recordDirectory(referenceSection, directory{key: formatReference(root, envelope)})
+}
+
+// CountPending returns the number of records that await Commit.
+func (w *Recorder) CountPending() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.pendingCount
+}
+
+// Commit adds the pending records to the stored checkpoint, which update may also change. With isOverwritten, update must advance no cursor.
+func (w *Recorder) Commit(ctx context.Context, update func(checkpoint *Checkpoint, isOverwritten bool)) error {
+	w.mutex.Lock()
+	pending := w.pending
+	w.pending, w.pendingCount = map[Section]map[string][]string{}, 0
+	w.mutex.Unlock()
+	checkpoint, err := w.repository.ReadCheckpoint(ctx, w.source)
+	if err == nil {
+		w.isOverwritten = w.isOverwritten || w.committedID != "" && w.committedID != checkpoint.ID
+		err = w.appendSegments(ctx, checkpoint, pending)
+	}
+	if err == nil {
+		update(checkpoint, w.isOverwritten)
+		err = w.repository.PutCheckpoint(ctx, checkpoint)
+		w.committedID = checkpoint.ID
+	}
+	// The records of a failed commit are lost too.
+	w.isOverwritten = w.isOverwritten || err != nil
+	return err
+}
+
+func (w *Recorder) appendSegments(ctx context.Context, checkpoint *Checkpoint, pending map[Section]map[string][]string) error {
+	var writes errgroup.Group
+	writes.SetLimit(maxActiveSectionCount)
+	sections := slices.Collect(maps.Keys(pending))
+	results := make([][]Segment, len(sections))
+	for index, section := range sections {
+		writes.Go(func() (err error) {
+			results[index], err = w.repository.appendSegment(ctx, section, checkpoint.Inventory[section], pending[section])
+			return err
+		})
+	}
+	err := writes.Wait()
+	for index, section := range sections {
+		w.hasGarbage = w.hasGarbage || len(results[index]) <= len(checkpoint.Inventory[section])
+		checkpoint.Inventory[section] = results[index]
+	}
+	return err
+}
+
+// DropDamagedSegments also replaces a damaged checkpoint. The run must then compare every shard.
+func (w *Recorder) DropDamagedSegments(ctx context.Context) error {
+	checkpoint, err := w.repository.ReadCheckpoint(ctx, w.source)
+	if errors.Is(err, ErrDamaged) {
+		return w.repository.PutCheckpoint(ctx, NewCheckpoint(w.source))
+	} else if err != nil {
+		return err
+	}
+	for section, segments := range checkpoint.Inventory {
+		checkpoint.Inventory[section] = slices.DeleteFunc(segments, func(segment Segment) bool {
+			readErr := w.repository.copySegment(ctx, segment, io.Discard)
+			if errors.Is(readErr, ErrDamaged) {
+				return true
+			}
+			err = cmp.Or(err, readErr)
+			return false
+		})
+	}
+	if w.hasGarbage = true; err != nil {
+		return err
+	}
+	return w.repository.PutCheckpoint(ctx, checkpoint)
+}
+
+// FinishRun follows the last Commit of a run that has recorded all its writes. hasVisitedAllChanges means that it has also
+// recorded those of interrupted runs. Beside another lock it does nothing, because that process may use the checkpoint that it has read.
+func (w *Recorder) FinishRun(ctx context.Context, lock *Lock, hasVisitedAllChanges bool) error {
+	var segmentKeys []string
+	if w.hasGarbage {
+		for objectKey, err := range w.repository.listKeys(ctx, segmentsPrefix, "") {
+			if err != nil {
+				return err
+			}
+			segmentKeys = append(segmentKeys, objectKey)
+		}
+	}
+	if isAlone, err := lock.isOnlyLock(ctx); !isAlone {
+		return err
+	}
+	var deletions errgroup.Group
+	deletions.Go(func() error { return w.repository.deleteUnusedSegments(ctx, w.source, segmentKeys) })
+	if w.wasAlone && !w.isOverwritten && (w.isFirstWriter || hasVisitedAllChanges) {
+		deletions.Go(func() error { return w.deleteRunMarker(ctx) })
+	}
+	return deletions.Wait()
+}
+
+func (w *Recorder) deleteRunMarker(ctx context.Context) error {
+	var lastRunID string
+	err := w.repository.readBytes(ctx, unfinishedRunKey, func(content []byte) error {
+		lastRunID = string(content)
+		return nil
+	})
+	if lastRunID == w.runID {
+		return w.repository.eraseObjects(ctx, unfinishedRunKey)
+	} else if IsMissingObject(err) {
+		return nil
+	}
+	return err
+}
+
+// deleteUnusedSegments takes keys that were listed before a moment at which no other process had a lock.
+func (r *Repository) deleteUnusedSegments(ctx context.Context, source Source, segmentKeys []string) error {
+	if len(segmentKeys) == 0 {
+		return nil
+	}
+	checkpoint, err := r.ReadCheckpoint(ctx, source)
+	if err != nil {
+		return err
+	}
+	isUsed := map[string]bool{}
+	for _, segment := range slices.Concat(slices.Collect(maps.Values(checkpoint.Inventory))...) {
+		isUsed[segment.ObjectKey] = true
+	}
+	var deletions errgroup.Group
+	deletions.SetLimit(maxActiveSectionCount)
+	for _, objectKey := range segmentKeys {
+		if !isUsed[objectKey] {
+			deletions.Go(func() error { return r.eraseObjects(ctx, objectKey) })
+		}
+	}
+	return deletions.Wait()
+}
