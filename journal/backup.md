@@ -17,6 +17,11 @@ during a cut each accepts creates. In virtual time, two failovers under load nee
 
 Scans ignore finality. Each envelope that they name is read like a client's, so no new rule decides what is final.
 
+The first version read each envelope once per run, arguing that one read after the start covers the run. That is true of the run, but not of its cursor. An independent check
+found two acknowledged signatures missing from a complete backup: the second site's scan had listed them after the read, and the cursor passed them for good.
+A read that fell over to the other site could miss a tentative step in the same way. A scan now gives each change's version. If the stored record is older,
+the envelope is read again at the site that listed it, and stays in the checkpoint until that succeeds. Reading again after every listing would also be right, but doubles the reads.
+
 ## Other decisions
 
 | Problem | Choice | Rejected |

@@ -3,6 +3,7 @@ package virtual
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -201,5 +202,15 @@ func requireRestored(t *testing.T, api *client.Client, expectedRecords ...*clien
 				require.Equal(t, file.SHA256, client.NewFile("", content.Bytes()).SHA256)
 			}
 		}
+	}
+}
+
+// requireNothingMissed checks that a comparison with the idle cluster finds no change that the cursors have passed.
+func (f *backupFixture) requireNothingMissed(cluster *testcluster.Cluster) {
+	f.t.Helper()
+	report, err := f.newSession(cluster).RunBackup(f.t.Context(), backup.RunOptions{IsFull: true})
+	require.NoError(f.t, errors.Join(err, f.verifyRepository()))
+	for _, outcome := range []backup.Outcome{backup.OutcomeStored, backup.OutcomePurged, backup.OutcomePolicies} {
+		require.Zero(f.t, report.Counts[outcome], outcome)
 	}
 }

@@ -228,3 +228,26 @@ func TestPruneWaitsForRunThatHasStoredOnlySharedFile(t *testing.T) {
 		require.Empty(t, f.findObjectKeys("locks/"))
 	})
 }
+
+func TestBackupHasChangesBetweenScansOfBothSites(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		f, api, ctx := newBackupFixture(t), s.NewClient(), t.Context()
+		f.runBackup(s.Cluster)
+		signed, purged := createLease(t, api), signLease(t, api, createLease(t, api))
+		require.NoError(t, api.PlaceHold(ctx, signed.id, "case-1"))
+		// A run reads policies after the changes of one site, and before those of the other.
+		var isChanged atomic.Bool
+		f.store.SetFault(func(_ context.Context, _, key string) error {
+			if !strings.HasPrefix(key, "policies/") || isChanged.Swap(true) {
+				return nil
+			}
+			time.Sleep(time.Second)
+			_, err := api.ApplyAction(ctx, signed.id, signed.sign)
+			return errors.Join(err, api.PurgeEnvelope(ctx, purged.id))
+		})
+		f.runBackup(s.Cluster)
+		require.True(t, isChanged.Load())
+		f.runBackup(s.Cluster)
+		f.requireNothingMissed(s.Cluster)
+	}, withOneShard)
+}

@@ -61,15 +61,6 @@ func (c *envelopeCopier) copyPolicy(ctx context.Context, subject ids.EnvelopeKey
 	return nil
 }
 
-// readRecord returns a verified record, or nil for an unknown envelope.
-func (c *envelopeCopier) readRecord(ctx context.Context, site ids.Site, key ids.EnvelopeKey) (*backupapi.Record, error) {
-	record, err := c.Cluster.ReadRecord(ctx, site, key)
-	if err != nil || record == nil {
-		return nil, err
-	}
-	return record, c.sealKeys.verifyRecord(ctx, key, record)
-}
-
 // copySteps takes an entry that was listed before record was read. It deletes a bundle only once one that contains it is stored.
 func (c *envelopeCopier) copySteps(ctx context.Context, site ids.Site, entry *repository.Entry, record *backupapi.Record) error {
 	if entry.HasTombstone {

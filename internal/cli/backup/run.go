@@ -194,7 +194,7 @@ func (r *run) backUpShards(ctx context.Context) error {
 		shards.Go(func() error {
 			next, err := r.backUpShard(ctx, ids.Shard(index), stored)
 			if err == nil {
-				r.abortAfterError(r.checkpoints.finishShard(ctx, index, next))
+				err = r.abortAfterError(r.checkpoints.finishShard(ctx, index, next))
 			}
 			if isFatal(ctx, err) {
 				r.abort(err)

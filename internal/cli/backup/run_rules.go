@@ -20,6 +20,8 @@ import (
 // errVanished is wrapped by the error for steps that only the repository has.
 var errVanished = errors.New("vanished")
 
+func isVanished(err error) bool { return errors.Is(err, errVanished) }
+
 func describeCopyFailure(err error) error {
 	if clusterapi.GetReason(err) == problem.ReasonForked {
 		return fmt.Errorf("forked: %w", err)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -17,13 +16,7 @@ import (
 	"serafin.example/store/internal/domain/backupapi"
 )
 
-const (
-	// maxBatchLength bounds the keys that the pass over a shard remembers.
-	maxBatchLength = 1 << 14
-	// With more than maxPendingCount unreadable envelopes, a shard keeps its old cursor instead of their keys.
-	maxPendingCount = 256
-	shardRetryDelay = 500 * time.Millisecond
-)
+const shardRetryDelay = 500 * time.Millisecond
 
 // shardRun is the part of a run that concerns one shard.
 type shardRun struct {
@@ -31,14 +24,12 @@ type shardRun struct {
 	shard ids.Shard
 	// startCursor is nil for a full run.
 	startCursor, cursor *backupapi.Cursor
-	// startedKeys holds the envelopes of the current batch. One read after the start of the run covers an envelope.
-	startedKeys map[ids.EnvelopeKey]bool
-	jobs        sync.WaitGroup
+	batch, pendingTasks map[ids.EnvelopeKey]*envelopeTask
+	// hasUnlistedTasks means that pendingTasks was full.
+	hasUnlistedTasks bool
+	jobs             sync.WaitGroup
 
-	mutex    sync.Mutex
-	failures map[ids.EnvelopeKey]error
-	// hasUnlistedFailures means that failures was full.
-	hasUnlistedFailures bool
+	mutex sync.Mutex
 	// undatedPurges holds the purged envelopes that have bundles, until the time of each purge is known.
 	undatedPurges map[ids.EnvelopeKey]undatedPurge
 }
@@ -46,7 +37,7 @@ type shardRun struct {
 func (r *run) backUpShard(ctx context.Context, shard ids.Shard, stored repository.ShardCheckpoint) (next repository.ShardCheckpoint, err error) {
 	s := &shardRun{
 		run: r, shard: shard,
-		startedKeys: map[ids.EnvelopeKey]bool{}, failures: map[ids.EnvelopeKey]error{}, undatedPurges: map[ids.EnvelopeKey]undatedPurge{},
+		batch: map[ids.EnvelopeKey]*envelopeTask{}, pendingTasks: map[ids.EnvelopeKey]*envelopeTask{}, undatedPurges: map[ids.EnvelopeKey]undatedPurge{},
 	}
 	defer s.jobs.Wait()
 	if !r.options.IsFull && !r.options.IsRepair {
@@ -58,18 +49,17 @@ func (r *run) backUpShard(ctx context.Context, shard ids.Shard, stored repositor
 	s.cursor = s.startCursor
 	site, err := s.scanBothSites(ctx)
 	if err == nil {
-		err = s.retryFailures(ctx, site, stored.PendingKeys)
+		err = s.retryPendingTasks(ctx, site, stored.Pending)
 	}
 	if err != nil {
 		return stored, err
 	}
-	for key, failure := range s.failures {
-		s.reportUnreadable(key, failure)
-		next.PendingKeys = append(next.PendingKeys, key[:])
+	for key, task := range s.pendingTasks {
+		s.reportFailure(key, task)
 	}
-	if s.hasUnlistedFailures {
+	if next.Pending = s.listPendingEnvelopes(); s.hasUnlistedTasks {
 		// A full scan may have failed on envelopes that the stored cursor covers.
-		next.PendingKeys, s.cursor = stored.PendingKeys, s.startCursor
+		next.Pending, s.cursor = stored.Pending, s.startCursor
 	}
 	next.Cursor, err = s.cursor.MarshalVT()
 	return next, err
@@ -103,7 +93,9 @@ func (s *shardRun) scanBothSites(ctx context.Context) (ids.Site, error) {
 
 // scanSite returns false without an error only if the cursor is void at site and mayScanAll is false.
 func (s *shardRun) scanSite(ctx context.Context, site ids.Site, mayScanAll bool) (isScanned bool, err error) {
-	startItem := func(key ids.EnvelopeKey, _ *backupapi.ScanItem) error { return s.startEnvelope(ctx, site, key, nil) }
+	startItem := func(key ids.EnvelopeKey, item *backupapi.ScanItem) error {
+		return s.startEnvelope(ctx, site, key, getListedVersions(site, item), nil)
+	}
 	next, err := s.Cluster.ScanShard(ctx, site, s.shard, backupapi.ScanMode_SCAN_MODE_CHANGES, s.cursor, startItem)
 	if err == nil && next == nil && mayScanAll {
 		next, err = s.compareWithListing(ctx, site)
@@ -133,7 +125,7 @@ func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (*back
 	skipEntries := func(end []byte) error {
 		for ; hasEntry && listErr == nil && (end == nil || bytes.Compare(entry.Key[:], end) < 0); entry, listErr, hasEntry = readEntry() {
 			if !entry.HasTombstone || !entry.IsRecorded {
-				if err := s.startEnvelope(ctx, site, entry.Key, new(entry)); err != nil {
+				if err := s.startEnvelope(ctx, site, entry.Key, [2]uint32{}, new(entry)); err != nil {
 					return err
 				}
 			}
@@ -155,7 +147,7 @@ func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (*back
 			}
 			return s.abortAfterError(s.checkpoints.limitPendingRecords(ctx))
 		}
-		return s.startEnvelope(ctx, site, key, &listed)
+		return s.startEnvelope(ctx, site, key, getListedVersions(site, item), &listed)
 	})
 	if err == nil {
 		err = skipEntries(nil)
@@ -167,56 +159,12 @@ func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (*back
 	return next, nil
 }
 
-// startEnvelope copies an envelope in the background. listed is nil if its entry has not been read.
-func (s *shardRun) startEnvelope(ctx context.Context, site ids.Site, key ids.EnvelopeKey, listed *repository.Entry) error {
-	if s.startedKeys[key] {
-		return nil
-	}
-	if len(s.startedKeys) == maxBatchLength {
-		if err := s.finishBatch(ctx, site); err != nil {
-			return err
-		}
-	}
-	s.startedKeys[key] = true
-	return s.startJob(ctx, key, func() error {
-		if listed == nil {
-			listed = &repository.Entry{}
-			if err := runInSlot(ctx, s.transferSlots, func() (err error) {
-				*listed, err = s.Repository.ReadEntry(ctx, s.source, key)
-				return err
-			}); err != nil {
-				return err
-			}
-		}
-		return s.copyEnvelope(ctx, site, *listed)
-	})
-}
-
-func (s *shardRun) startJob(ctx context.Context, key ids.EnvelopeKey, job func() error) error {
-	if err := s.abortAfterError(s.checkpoints.limitPendingRecords(ctx)); err != nil {
-		return err
-	}
-	if err := s.abortAfterError(s.lock.startJob(ctx)); err != nil {
-		return err
-	}
-	s.jobs.Go(func() {
-		defer s.lock.endJob()
-		switch err := job(); {
-		case err == nil:
-		case isFatal(ctx, err):
-			s.abort(err)
-		case errors.Is(err, errVanished):
-			s.reportEnvelope(key, err)
-		default:
-			s.recordFailure(key, err)
-		}
-	})
-	return nil
-}
-
-func (s *shardRun) copyEnvelope(ctx context.Context, site ids.Site, listed repository.Entry) error {
+// copyEnvelope takes an entry that was listed before record was read. record is nil for an unknown envelope.
+func (s *shardRun) copyEnvelope(ctx context.Context, site ids.Site, listed repository.Entry, record *backupapi.Record) (err error) {
 	entry := listed
-	record, err := s.copier.readRecord(ctx, site, entry.Key)
+	if record != nil {
+		err = s.copier.sealKeys.verifyRecord(ctx, entry.Key, record)
+	}
 	if err == nil && s.options.IsRepair {
 		err = s.Repository.DeleteDamagedMarks(ctx, &entry)
 	}
@@ -235,7 +183,7 @@ func (s *shardRun) copyEnvelope(ctx context.Context, site ids.Site, listed repos
 			return s.copyTombstone(ctx, entry, record)
 		}
 	}
-	s.recordEntry(listed, entry, err == nil || errors.Is(err, errVanished))
+	s.recordEntry(listed, entry, err == nil || isVanished(err))
 	return err
 }
 
@@ -252,50 +200,4 @@ func (s *shardRun) recordEntry(listed, entry repository.Entry, isCopied bool) {
 		return
 	}
 	s.recorder.RecordEntry(entry)
-}
-
-func (s *shardRun) recordFailure(key ids.EnvelopeKey, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.failures) < maxPendingCount {
-		s.failures[key] = err
-	} else {
-		s.hasUnlistedFailures = true
-		s.reportUnreadable(key, err)
-	}
-}
-
-func (s *shardRun) reportUnreadable(key ids.EnvelopeKey, err error) {
-	s.isIncomplete.Store(true)
-	s.reportEnvelope(key, describeCopyFailure(err))
-}
-
-func (s *shardRun) finishBatch(ctx context.Context, site ids.Site) error {
-	s.jobs.Wait()
-	clear(s.startedKeys)
-	err := s.storeUndatedPurges(ctx, site)
-	s.jobs.Wait()
-	return cmp.Or(err, ctx.Err())
-}
-
-// retryFailures makes one more attempt for the envelopes that this run, or an earlier one, could not read.
-func (s *shardRun) retryFailures(ctx context.Context, site ids.Site, pendingKeys [][]byte) error {
-	if err := s.finishBatch(ctx, site); err != nil {
-		return err
-	}
-	failed := s.failures
-	s.failures = map[ids.EnvelopeKey]error{}
-	for _, encoded := range pendingKeys {
-		key, err := backupapi.DecodeKey(encoded)
-		if err != nil {
-			return err
-		}
-		failed[key] = nil
-	}
-	for key := range failed {
-		if err := s.startEnvelope(ctx, site, key, nil); err != nil {
-			return err
-		}
-	}
-	return s.finishBatch(ctx, site)
 }

@@ -139,8 +139,8 @@ func (c *catalog) describeCheckpoint() {
 		c.printNote("The last complete run began at %s.", checkpoint.CompleteTime.Format(time.RFC3339))
 	}
 	for _, shard := range checkpoint.Shards {
-		for _, encoded := range shard.PendingKeys {
-			if key, err := backupapi.DecodeKey(encoded); err == nil {
+		for _, pending := range shard.Pending {
+			if key, err := backupapi.DecodeKey(pending.Key); err == nil && pending.IsUnreadable {
 				c.printNote("The last run could not read envelope %s.", key.GetID())
 			}
 		}

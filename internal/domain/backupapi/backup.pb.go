@@ -28,7 +28,8 @@ type ScanMode int32
 const (
 	// All envelopes and tombstones, in ascending order of key.
 	ScanMode_SCAN_MODE_ALL ScanMode = 0
-	// The envelope of each step and purge after the cursor, in no order. Only the items' keys are set.
+	// The envelope of each step and purge after the cursor, in no order. An item has the key, and the version from which a
+	// record includes the change. That is the highest value if only a read after the scan shows whether it does.
 	ScanMode_SCAN_MODE_CHANGES ScanMode = 1
 	// The purges after the cursor with their times, or all purges if the cursor is void.
 	ScanMode_SCAN_MODE_PURGES ScanMode = 2

@@ -94,7 +94,7 @@ func scanChanges(storage Reader, start []byte, afterPositions [2]uint64, isPurge
 			row := mustDecodeRow[FeedRow](value)
 			envelopeKey := joinEnvelopeKey(tenant, row.EnvelopeSuffix)
 			if !isPurgeOnly {
-				items = append(items, &backupapi.ScanItem{EnvelopeKey: envelopeKey[:]})
+				items = append(items, &backupapi.ScanItem{EnvelopeKey: envelopeKey[:], Version: getChangeVersion(row)})
 			} else if row.Type == envelope.StepType_STEP_TYPE_UNSPECIFIED {
 				items = append(items, &backupapi.ScanItem{EnvelopeKey: envelopeKey[:], Tombstone: &backupapi.Tombstone{PurgeTimeUnixMicro: row.TimeUnixMicro}})
 			}
@@ -105,6 +105,14 @@ func scanChanges(storage Reader, start []byte, afterPositions [2]uint64, isPurge
 		}
 	}
 	return items, next[1:]
+}
+
+// getChangeVersion returns the highest value for a purge, and for a merged step, which may replace another of its version.
+func getChangeVersion(row *FeedRow) uint32 {
+	if row.Type == envelope.StepType_STEP_TYPE_UNSPECIFIED || row.OriginalPosition != 0 || row.RestoreTimeUnixMicro != 0 {
+		return math.MaxUint32
+	}
+	return row.Version
 }
 
 // scanPolicies reads the policies that have changed after afterPositions. start and nextStart are a site and the last position read from its log.

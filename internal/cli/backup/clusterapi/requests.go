@@ -120,8 +120,17 @@ func getFilePath(key ids.EnvelopeKey, hash ids.Hash) string {
 }
 
 // ReadRecord returns nil for an unknown envelope. The record is fresh, but not verified.
-func (c *Client) ReadRecord(ctx context.Context, site ids.Site, key ids.EnvelopeKey) (record *backupapi.Record, _ error) {
-	err := c.exchangeMessages(ctx, request{path: getEnvelopePath(key), site: site}, func(encoded []byte) error {
+func (c *Client) ReadRecord(ctx context.Context, site ids.Site, key ids.EnvelopeKey) (*backupapi.Record, error) {
+	return c.requestRecord(ctx, key, request{path: getEnvelopePath(key), site: site})
+}
+
+// ReadRecordAtSite is ReadRecord without the other site. It waits for the steps that site has, also if they are not final yet.
+func (c *Client) ReadRecordAtSite(ctx context.Context, site ids.Site, key ids.EnvelopeKey) (*backupapi.Record, error) {
+	return c.requestRecord(ctx, key, request{path: getEnvelopePath(key), site: site, isPinned: true, maxRetryTime: siteRetryTime})
+}
+
+func (c *Client) requestRecord(ctx context.Context, key ids.EnvelopeKey, r request) (record *backupapi.Record, _ error) {
+	err := c.exchangeMessages(ctx, r, func(encoded []byte) error {
 		record = &backupapi.Record{}
 		if record.UnmarshalVT(encoded) != nil || !bytes.Equal(record.EnvelopeKey, key[:]) || len(record.Steps) == 0 && record.Tombstone == nil {
 			return errors.New("the response is not the record of the envelope")

@@ -38,12 +38,21 @@ type Checkpoint struct {
 	CompleteTime time.Time `json:"complete_time,omitzero"`
 }
 
-// ShardCheckpoint says that the repository holds a shard's state up to Cursor, except for PendingKeys.
+// ShardCheckpoint says that the repository holds a shard's state up to Cursor, except for Pending.
 type ShardCheckpoint struct {
 	// Cursor is an encoded backupapi.Cursor. It is empty until a run has scanned the whole shard.
-	Cursor []byte `json:"cursor,omitempty"`
-	// PendingKeys holds the ids.EnvelopeKey values that could not be read.
-	PendingKeys [][]byte `json:"pending_keys,omitempty"`
+	Cursor  []byte            `json:"cursor,omitempty"`
+	Pending []PendingEnvelope `json:"pending,omitempty"`
+}
+
+// PendingEnvelope has a change before the cursor that the repository may lack.
+type PendingEnvelope struct {
+	// Key is an ids.EnvelopeKey.
+	Key []byte `json:"key"`
+	// ListedVersions has the version of that change for each site, or 0.
+	ListedVersions [2]uint32 `json:"listed_versions"`
+	// IsUnreadable is false if only a change that was not final is missing.
+	IsUnreadable bool `json:"unreadable,omitempty"`
 }
 
 func (r *Repository) putJSON(ctx context.Context, objectKey string, value any) error {
