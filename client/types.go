@@ -134,6 +134,9 @@ type PartyState struct {
 type File struct {
 	Name   string `json:"name"`
 	SHA256 Hash   `json:"sha256"`
+	// Replaces, unless zero, is the file of the envelope from which this one was made. The action then fails with
+	// CodeVersionConflict if another step has replaced that file. Documents cannot have it.
+	Replaces Hash `json:"replaces,omitzero"`
 	// Content holds Size bytes. It is read again on every attempt.
 	Content io.ReaderAt `json:"-"`
 	Size    int64       `json:"-"`

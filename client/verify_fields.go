@@ -65,6 +65,9 @@ func (r *envelopeReplay) applyStep(step *Step) bool {
 	case r.status == StatusAwaitingSeal && step.Type == StepSeal:
 		r.status = StatusCompleted
 		return step.PartyID == "" && len(step.Files) > 0
+	case r.status == StatusAwaitingSeal && step.Type == StepVoid:
+		r.status = StatusVoided
+		return step.PartyID == ""
 	case r.status == StatusAwaitingSeal:
 		return step.Type == StepView && index >= 0
 	case r.status != StatusSent:

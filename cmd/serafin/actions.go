@@ -33,6 +33,8 @@ func newActionCommand(actionType client.StepType, usage, summary string, checkAr
 		command.Long = summary + ". PARTY is a party's id or email address."
 	}
 	filePaths := command.Flags().StringArray("file", nil, "attach the file at `PATH`")
+	replacedFiles := command.Flags().StringArray("replaces", nil,
+		"fail if another step has replaced `FILE`, a path or a SHA-256; the Nth occurrence names the predecessor of the Nth attached file")
 	command.Flags().IntVar(&request.ExpectedVersion, "expected-version", 0, "fail unless the envelope has this version")
 	addMapFlag(command, &request.Metadata, "metadata", "add the metadata entry `KEY=VALUE`")
 	addIdempotencyKeyFlag(command, &request.IdempotencyKey, "random")
@@ -52,7 +54,7 @@ func newActionCommand(actionType client.StepType, usage, summary string, checkAr
 		case client.StepSeal:
 			*filePaths = slices.Concat(arguments[1:], *filePaths)
 		}
-		return session.ApplyAction(ctx, arguments[0], request, *filePaths)
+		return session.ApplyAction(ctx, arguments[0], request, *filePaths, *replacedFiles)
 	})
 	command.ValidArgsFunction = newEnvelopeCompleter(connection, client.StatusSent, hasParty)
 	if actionType == client.StepSeal {

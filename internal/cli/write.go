@@ -117,13 +117,16 @@ func (s Session) SendEnvelope(ctx context.Context, options EnvelopeOptions) erro
 }
 
 // ApplyAction appends an action with the files at filePaths. request.PartyID may be a party's email address.
-func (s Session) ApplyAction(ctx context.Context, envelopeID string, request client.ActionRequest, filePaths []string) error {
+func (s Session) ApplyAction(ctx context.Context, envelopeID string, request client.ActionRequest, filePaths, replacedFiles []string) error {
 	attachments, err := openFiles(filePaths)
 	if err != nil {
 		return err
 	}
 	defer attachments.closeAll()
 	request.Files = attachments.files
+	if err := setReplacedHashes(request.Files, replacedFiles); err != nil {
+		return err
+	}
 	applyAction := s.Client.ApplyAction
 	if strings.Contains(request.PartyID, "@") {
 		applyAction = s.applyActionByAddress
@@ -148,8 +151,12 @@ func (s Session) applyActionByAddress(ctx context.Context, envelopeID string, re
 		if !isRecordStale || request.ExpectedVersion != 0 {
 			break
 		}
+		refusal, refusedVersion := err, record.Version
 		if err = s.uploadInlineFiles(ctx, request.Files); err == nil {
-			record, err = s.Client.GetEnvelopeAtLeast(ctx, envelopeID, record.Version+1)
+			record, err = s.Client.GetEnvelope(ctx, envelopeID)
+		}
+		if err == nil && record.Version == refusedVersion {
+			err = refusal // No step has intervened, so the conflict is that of a file's Replaces.
 		}
 	}
 	if hasUnknownAttempt && !isOutcomeUnknown(err) {

@@ -19,6 +19,9 @@ func TestEnvelopeOptions(t *testing.T) {
 	f.runAtHomeAndAway(t, "Reassign", f.testReassign)
 	f.runAtHomeAndAway(t, "Expiry", f.testExpiry)
 	f.runAtHomeAndAway(t, "ManualSeal", f.testManualSeal)
+	f.runAtHomeAndAway(t, "VoidBeforeSeal", f.testVoidBeforeSeal)
+	f.runAtHomeAndAway(t, "ParallelSigners", f.testParallelSigners)
+	t.Run("InvalidReplaces", f.testInvalidReplaces)
 	t.Run("ManyExpireAtOnce", f.testManyExpireAtOnce)
 	t.Run("BulkSend", f.testBulkOptions)
 	t.Run("Fingerprint", f.testFingerprint)
@@ -74,13 +77,30 @@ func (f *fixture) testManualSeal(t *testing.T, home, api *client.Client) {
 	require.Equal(t, client.StatusAwaitingSeal, applyAction(t, api, id, newSign("p1")).Status)
 	require.Empty(t, f.getVerifiedRecord(t, api, id).Seal)
 	requireCode(t, client.CodeInvalidTransition, api.PurgeEnvelope(t.Context(), id))
-	requireRejection(t, api, id, client.ActionRequest{Type: client.StepVoid}, client.CodeInvalidTransition)
+	requireRejection(t, api, id, client.ActionRequest{Type: client.StepDecline, PartyID: "p1"}, client.CodeInvalidTransition)
 	requireRejection(t, api, id, client.ActionRequest{Type: client.StepSeal}, client.CodeInvalidRequest)
 	require.Equal(t, client.StatusAwaitingSeal, applyAction(t, api, id, client.ActionRequest{Type: client.StepView, PartyID: "p1"}).Status)
 
 	seal := newSeal()
 	require.Equal(t, client.StatusCompleted, applyAction(t, api, id, seal).Status)
 	require.Equal(t, seal.Files[0].SHA256, f.getVerifiedRecord(t, home, id).Steps[3].Files[0].SHA256)
+}
+
+func (f *fixture) testVoidBeforeSeal(t *testing.T, home, api *client.Client) {
+	void := client.ActionRequest{Type: client.StepVoid}
+	id := createEnvelope(t, home, newManualRequest(1), newSign("p1"))
+	require.Equal(t, client.StatusVoided, applyAction(t, api, id, void).Status)
+	requireRejection(t, api, id, newSeal(), client.CodeInvalidTransition)
+	record := f.getVerifiedRecord(t, api, id)
+	require.Empty(t, record.Seal)
+	require.Equal(t, client.PartySigned, record.Parties[0].Status)
+	require.NoError(t, api.PurgeEnvelope(t.Context(), id))
+
+	id = createEnvelope(t, home, newManualRequest(1), newSign("p1"))
+	receipts, failures := f.applyConcurrently(t, id, void, newSeal())
+	require.Len(t, receipts, 1)
+	requireCode(t, client.CodeInvalidTransition, failures[0])
+	require.Equal(t, receipts[0].Status, f.getVerifiedRecord(t, api, id).Status)
 }
 
 // sendBulk returns the receipts in row order.

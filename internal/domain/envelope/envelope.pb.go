@@ -310,10 +310,12 @@ func (PartyOutcome) EnumDescriptor() ([]byte, []int) {
 }
 
 type File struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Sha256        []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Sha256 []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Size   int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// The hash of the envelope's file that this one succeeds, or empty. Like expected_version, it is outside the step's hash.
+	Replaces      []byte `protobuf:"bytes,510,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +369,13 @@ func (x *File) GetSize() int64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *File) GetReplaces() []byte {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
 }
 
 type Party struct {
@@ -1058,8 +1067,10 @@ type Limits struct {
 	MaxViewVersion uint32                 `protobuf:"varint,2,opt,name=max_view_version,json=maxViewVersion,proto3" json:"max_view_version,omitempty"`
 	MaxViewSize    uint32                 `protobuf:"varint,3,opt,name=max_view_size,json=maxViewSize,proto3" json:"max_view_size,omitempty"`
 	MaxFileCount   uint32                 `protobuf:"varint,4,opt,name=max_file_count,json=maxFileCount,proto3" json:"max_file_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A void is valid in STATUS_AWAITING_SEAL.
+	AllowsVoidBeforeSeal bool `protobuf:"varint,510,opt,name=allows_void_before_seal,json=allowsVoidBeforeSeal,proto3" json:"allows_void_before_seal,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Limits) Reset() {
@@ -1120,15 +1131,23 @@ func (x *Limits) GetMaxFileCount() uint32 {
 	return 0
 }
 
+func (x *Limits) GetAllowsVoidBeforeSeal() bool {
+	if x != nil {
+		return x.AllowsVoidBeforeSeal
+	}
+	return false
+}
+
 var File_internal_domain_envelope_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_domain_envelope_envelope_proto_rawDesc = "" +
 	"\n" +
-	"'internal/domain/envelope/envelope.proto\x12\x13serafin.envelope.v1\"F\n" +
+	"'internal/domain/envelope/envelope.proto\x12\x13serafin.envelope.v1\"c\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\x86\x01\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1b\n" +
+	"\breplaces\x18\xfe\x03 \x01(\fR\breplaces\"\x86\x01\n" +
 	"\x05Party\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1193,12 +1212,13 @@ const file_internal_domain_envelope_envelope_proto_rawDesc = "" +
 	" \x01(\x0e2\x1d.serafin.envelope.v1.SealModeR\bsealMode\x12 \n" +
 	"\fbulk_send_id\x18\v \x01(\fR\n" +
 	"bulkSendId\x124\n" +
-	"\x06import\x18\xa6\x04 \x01(\v2\x1b.serafin.envelope.v1.ImportR\x06import\"\xa2\x01\n" +
+	"\x06import\x18\xa6\x04 \x01(\v2\x1b.serafin.envelope.v1.ImportR\x06import\"\xda\x01\n" +
 	"\x06Limits\x12$\n" +
 	"\x0emax_step_count\x18\x01 \x01(\rR\fmaxStepCount\x12(\n" +
 	"\x10max_view_version\x18\x02 \x01(\rR\x0emaxViewVersion\x12\"\n" +
 	"\rmax_view_size\x18\x03 \x01(\rR\vmaxViewSize\x12$\n" +
-	"\x0emax_file_count\x18\x04 \x01(\rR\fmaxFileCount*\xfd\x01\n" +
+	"\x0emax_file_count\x18\x04 \x01(\rR\fmaxFileCount\x126\n" +
+	"\x17allows_void_before_seal\x18\xfe\x03 \x01(\bR\x14allowsVoidBeforeSeal*\xfd\x01\n" +
 	"\bStepType\x12\x19\n" +
 	"\x15STEP_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STEP_TYPE_CREATE\x10\x01\x12\x12\n" +

@@ -66,6 +66,9 @@ func ValidateDocuments(documents []*File, sealMode SealMode) *problem.Error {
 	if len(documents) == 0 {
 		return problem.Permanentf(problem.InvalidRequest, "documents is empty; an envelope needs at least one document")
 	}
+	if index := slices.IndexFunc(documents, (*File).hasPrecondition); index >= 0 {
+		return problem.Permanentf(problem.InvalidRequest, "documents[%d].replaces is %x, but only the files of an action take replaces", index, documents[index].Replaces)
+	}
 	return validateFileCount("documents", documents, sealMode.getFileLimit(MaxFileCount))
 }
 

@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 )
@@ -23,6 +26,8 @@ type State struct {
 	status        Status
 	fileCount     int
 	requestBytes  int
+	// preconditionHash covers each File.Replaces, which lastHash does not.
+	preconditionHash uint64
 
 	// The remaining fields come from step 1.
 	createTimeMicro int64
@@ -52,6 +57,9 @@ func (s *State) GetLastTime() int64 { return s.lastTimeMicro }
 
 // GetRequestBytes returns the encoded size of the requests of all steps.
 func (s *State) GetRequestBytes() int { return s.requestBytes }
+
+// GetPreconditionHash returns a hash of the files that the steps have named as replaced, or 0 if there are none.
+func (s *State) GetPreconditionHash() uint64 { return s.preconditionHash }
 
 // GetExternalID returns the external id, or "".
 func (s *State) GetExternalID() string { return s.externalID }
@@ -87,7 +95,7 @@ func (s *State) AppendPendingIndexes(indexes []uint8) []uint8 {
 }
 
 // CheckRequest returns nil if request, which has passed Validate, can be the next step. It does not
-// consider the time; see IsExpiryDue. Nil limits are those of clusterversion.Initial.
+// consider the time or File.Replaces; see IsExpiryDue and CheckReplacedFiles. Nil limits are those of clusterversion.Initial.
 func (s *State) CheckRequest(request *Request, limits *Limits) *problem.Error {
 	isCreate := request.Type.CreatesEnvelope()
 	switch {
@@ -109,19 +117,22 @@ func (s *State) CheckRequest(request *Request, limits *Limits) *problem.Error {
 		err.IsPermanent = *expected < uint64(s.version) || s.IsTerminal()
 		return err
 	}
-	if err := s.checkTransition(request.Type, partyIndex); err != nil {
+	limits = cmp.Or(limits, initialLimits)
+	if err := s.checkTransition(request.Type, partyIndex, limits); err != nil {
 		return err
 	}
-	return s.checkLimits(request, cmp.Or(limits, initialLimits))
+	return s.checkLimits(request, limits)
 }
 
-func (s *State) checkTransition(stepType StepType, partyIndex int) *problem.Error {
-	isSeal := stepType == StepType_STEP_TYPE_SEAL
+func (s *State) checkTransition(stepType StepType, partyIndex int, limits *Limits) *problem.Error {
+	isSeal, isVoid := stepType == StepType_STEP_TYPE_SEAL, stepType == StepType_STEP_TYPE_VOID
 	switch {
 	case s.IsTerminal():
 		return problem.Permanentf(problem.InvalidTransition, "the envelope has the terminal status %q", s.status.GetName())
-	case s.status == Status_STATUS_AWAITING_SEAL && !isSeal && stepType != StepType_STEP_TYPE_VIEW:
-		return problem.Permanentf(problem.InvalidTransition, `the envelope has status "awaiting_seal" and accepts only seal and view, not %s`, stepType.GetName())
+	case s.status == Status_STATUS_AWAITING_SEAL && isVoid && !limits.AllowsVoidBeforeSeal:
+		return problem.Errorf(problem.InvalidTransition, `a void in status "awaiting_seal" needs cluster version %d; finish the upgrade of all nodes`, clusterversion.ExtendedRules)
+	case s.status == Status_STATUS_AWAITING_SEAL && !isSeal && !isVoid && stepType != StepType_STEP_TYPE_VIEW:
+		return problem.Permanentf(problem.InvalidTransition, `the envelope has status "awaiting_seal" and accepts only seal, void and view, not %s`, stepType.GetName())
 	case isSeal && s.sealMode != SealMode_SEAL_MODE_MANUAL:
 		return problem.Permanentf(problem.InvalidTransition, `type "seal" requires an envelope that was created with seal_mode "manual"`)
 	case isSeal && s.status == Status_STATUS_SENT:
@@ -275,6 +286,11 @@ func (s *State) ApplyStep(step *Step) error {
 	s.version = step.Version
 	s.status = step.Status
 	s.fileCount += len(request.Files)
+	for index, file := range request.Files {
+		if file.hasPrecondition() {
+			s.preconditionHash = xxh3.HashSeed(file.Replaces, s.preconditionHash+uint64(s.fileCount-index))
+		}
+	}
 	s.requestBytes += request.SizeVT()
 	return nil
 }

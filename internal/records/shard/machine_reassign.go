@@ -15,9 +15,12 @@ func (m *machine) keepsPartyName(request *envelope.Request) bool {
 	return request.Type == envelope.StepType_STEP_TYPE_REASSIGN && request.Name == "" && m.isVersionActive(clusterversion.Recovery)
 }
 
-// checkAction is State.CheckRequest with the limit for a kept name.
+// checkAction is State.CheckRequest with the preconditions on files and the limit for a kept name.
 func (m *machine) checkAction(target *history, request *envelope.Request) *problem.Error {
-	if rejection := target.state.CheckRequest(request, m.header.Limits); rejection != nil || !m.keepsPartyName(request) {
+	if rejection := target.state.CheckRequest(request, m.header.Limits); rejection != nil {
+		return rejection
+	}
+	if rejection := request.CheckReplacedFiles(target.iterateFiles); rejection != nil || !m.keepsPartyName(request) {
 		return rejection
 	}
 	if size := len(target.findPartyName(request.PartyId)); size > maxKeptNameSize {

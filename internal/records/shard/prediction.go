@@ -80,9 +80,9 @@ func (m *machine) buildStepIfValid(target *history, request *envelope.Request, t
 // hashStepInputs must cover all replicated state that getStepTarget and buildStepIfValid read. Otherwise a command
 // that applies between the proposal of an Append and its apply would stop healthy replicas. The result is not 0.
 func (m *machine) hashStepInputs(target *history) uint64 {
-	inputs := append(make([]byte, 0, 64), target.getLastHash()...)
+	inputs := append(make([]byte, 0, 128), target.getLastHash()...)
 	for _, value := range [...]uint64{
-		uint64(target.state.GetRequestBytes()), uint64(m.header.ClusterVersion), m.header.IdEpoch, uint64(m.header.IdGeneration),
+		uint64(target.state.GetRequestBytes()), target.state.GetPreconditionHash(), uint64(m.header.ClusterVersion), m.header.IdEpoch, uint64(m.header.IdGeneration),
 	} {
 		inputs = binary.LittleEndian.AppendUint64(inputs, value)
 	}

@@ -40,7 +40,14 @@ func setIdempotencyKey(request *envelope.Request, key string) {
 
 // computeFingerprint returns the digest of a create or an action.
 func computeFingerprint(request *envelope.Request) []byte {
-	return computeDigest(appendRequest(append(make([]byte, 0, encodingBufferSize), fingerprintPrefix...), request))
+	buffer := appendRequest(append(make([]byte, 0, encodingBufferSize), fingerprintPrefix...), request)
+	// The encoding so far is prefix-free, so a request with this suffix differs from every request without it.
+	if request.ReplacesFiles() {
+		for _, file := range request.Files {
+			buffer = appendText(buffer, string(file.Replaces))
+		}
+	}
+	return computeDigest(buffer)
 }
 
 // computeBulkFingerprint returns the digest of a bulk send. rowsHash is the SHA-256 of the

@@ -213,19 +213,27 @@ func (d *decoder) readFile() *envelope.File {
 		case "name":
 			file.Name = d.readOptionalString()
 		case "sha256":
-			hash, err := ids.ParseHash(string(d.readBytes()))
-			if err != nil {
-				d.rejectValue(problem.InvalidRequest, "is invalid: %v", err)
+			file.Sha256 = d.readHash()
+		case "replaces":
+			if !d.skipNull() {
+				file.Replaces = d.readHash()
 			}
-			file.Sha256 = hash[:]
 		default:
-			d.rejectMember("name or sha256")
+			d.rejectMember("name, sha256 or replaces")
 		}
 	})
 	if file.Sha256 == nil {
 		d.rejectValue(problem.InvalidRequest, "lacks the required member sha256")
 	}
 	return file
+}
+
+func (d *decoder) readHash() []byte {
+	hash, err := ids.ParseHash(string(d.readBytes()))
+	if err != nil {
+		d.rejectValue(problem.InvalidRequest, "is invalid: %v", err)
+	}
+	return hash[:]
 }
 
 func (d *decoder) readMetadata() (metadata []*envelope.MetadataEntry) {

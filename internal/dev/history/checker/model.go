@@ -74,12 +74,12 @@ func (s state) listPendingPartyIDs() (partyIDs []string) {
 // allowsTransition reports whether request can be the next step, whatever its expected version.
 func (s state) allowsTransition(request *history.Request) bool {
 	switch {
-	case request.Type == client.StepView:
+	case request.Type == client.StepView || request.Type == client.StepVoid:
 		return !history.IsTerminal(s.status)
 	case request.Type == client.StepSeal:
 		return s.status == client.StatusAwaitingSeal
-	case s.status != client.StatusSent || request.Type == client.StepVoid:
-		return s.status == client.StatusSent
+	case s.status != client.StatusSent:
+		return false
 	}
 	position := findParty(s.parties, request.PartyID)
 	if position < 0 {
