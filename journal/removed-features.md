@@ -9,7 +9,7 @@ failed in CI. The features were unfinished, and with 4 KiB files the result was 
 | Removed | Reason |
 | --- | --- |
 | Derived files and uploads of appended bytes | A feature, with a pack format in which one file depends on another. Packs are format 1 again. |
-| The precondition `replaces` | A feature |
+| The precondition `replaces` | A feature. It is [restored](file-precondition.md) in 0.3. |
 | The cache of popular files, hedged reads | Speed |
 | Verdicts on slow nodes, partners by latency, the client's steering, `fault slow`, the HAProxy example | Speed. The checker's excuses for slowed nodes went with them. |
 | Hedged writes, live writes that avoid a late replica, the pause of repair beside late writes | Speed. They made [a repeated upload look new](bugs/repeated-upload-is-new.md), and [starved repair](bugs/repair-starved.md). A failed, silent or stalled node still gets a substitute. The gains in [packet loss](packet-loss.md) and [back-pressure](background-back-pressure.md) were measured with them. |
