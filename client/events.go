@@ -29,11 +29,13 @@ type Event struct {
 	Status EnvelopeStatus `json:"status"`
 	Time   time.Time      `json:"time"`
 	Site   string         `json:"site"`
-	// PartyID, PendingPartyIDs and ExternalID are empty once the envelope is purged.
+	// PartyID, PendingPartyIDs, ExternalID and BulkSendID are empty once the envelope is purged.
 	PartyID string `json:"party_id,omitzero"`
 	// PendingPartyIDs lists the parties that can act after the step.
 	PendingPartyIDs []string `json:"pending_party_ids"`
 	ExternalID      string   `json:"external_id,omitzero"`
+	// BulkSendID is set for a row of a bulk send.
+	BulkSendID string `json:"bulk_send_id,omitzero"`
 	// DuplicateOf is set on a create if another envelope has its idempotency key, and is the id of that envelope.
 	DuplicateOf string `json:"duplicate_of,omitzero"`
 }

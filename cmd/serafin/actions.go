@@ -20,9 +20,26 @@ func newActionCommands() []*cobra.Command {
 		newActionCommand(client.StepApprove, "ENVELOPE PARTY", "Approve as a party", requireArguments(2, 2)),
 		newActionCommand(client.StepDecline, "ENVELOPE PARTY", "Decline as a party, which ends the envelope", requireArguments(2, 2)),
 		newActionCommand(client.StepReassign, "ENVELOPE PARTY ADDRESS", "Give a party another name and email address", requireArguments(3, 3)),
-		newActionCommand(client.StepVoid, "ENVELOPE", "End an envelope as its sender", requireArguments(1, 1)),
+		newVoidCommand(),
 		newActionCommand(client.StepSeal, "ENVELOPE DOCUMENT...", "Attach the final document to an envelope that awaits its seal", requireArguments(2, math.MaxInt)),
 	}
+}
+
+const bulkSendIDFlagName = "bulk-send-id"
+
+func newVoidCommand() *cobra.Command {
+	checkArguments := func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed(bulkSendIDFlagName) {
+			return requireArguments(0, 0)(command, arguments)
+		}
+		return requireArguments(1, 1)(command, arguments)
+	}
+	command := newActionCommand(client.StepVoid, "{ENVELOPE | --bulk-send-id ID}", "End an envelope, or all of a bulk send, as its sender", checkArguments)
+	command.Flags().String(bulkSendIDFlagName, "", "void every open envelope of the bulk send `ID`; a repeat resumes")
+	for _, name := range []string{"file", "replaces", "expected-version", "idempotency-key", "record"} {
+		command.MarkFlagsMutuallyExclusive(bulkSendIDFlagName, name)
+	}
+	return command
 }
 
 func newActionCommand(actionType client.StepType, usage, summary string, checkArguments cobra.PositionalArgs) *cobra.Command {
@@ -42,6 +59,9 @@ func newActionCommand(actionType client.StepType, usage, summary string, checkAr
 	connection := setSessionRun(command, func(ctx context.Context, session cli.Session, arguments []string) (err error) {
 		if command.Flags().Changed("expected-version") && request.ExpectedVersion < 1 {
 			return errors.New("--expected-version must be at least 1")
+		}
+		if id, _ := command.Flags().GetString(bulkSendIDFlagName); id != "" { // Only void has the flag.
+			return session.VoidBulkSend(ctx, client.BulkVoidRequest{BulkSendID: id, Metadata: request.Metadata})
 		}
 		if hasParty {
 			request.PartyID = arguments[1]

@@ -661,7 +661,7 @@ type Request struct {
 	// 0 if the envelope does not expire.
 	ExpiresAtUnixMicro int64    `protobuf:"varint,12,opt,name=expires_at_unix_micro,json=expiresAtUnixMicro,proto3" json:"expires_at_unix_micro,omitempty"`
 	SealMode           SealMode `protobuf:"varint,13,opt,name=seal_mode,json=sealMode,proto3,enum=serafin.envelope.v1.SealMode" json:"seal_mode,omitempty"`
-	// The request is a row of a bulk send, whose public id is request_id.
+	// The request is a row of a bulk send, whose public id is request_id, or the void of such a row together with the others.
 	IsBulk bool `protobuf:"varint,14,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	// Set exactly for an import.
 	Import *Import `protobuf:"bytes,550,opt,name=import,proto3" json:"import,omitempty"`

@@ -34,6 +34,7 @@ type State struct {
 	expiresAtMicro  int64
 	sealMode        SealMode
 	externalID      string
+	bulkSendID      string
 	fixedTerms      []Term
 }
 
@@ -63,6 +64,9 @@ func (s *State) GetPreconditionHash() uint64 { return s.preconditionHash }
 
 // GetExternalID returns the external id, or "".
 func (s *State) GetExternalID() string { return s.externalID }
+
+// GetBulkSendID returns the id of the bulk send that created the envelope, which is empty if none did.
+func (s *State) GetBulkSendID() []byte { return []byte(s.bulkSendID) }
 
 // GetExpiryTime returns the time in Unix microseconds at which the envelope expires, or 0 if it never does.
 func (s *State) GetExpiryTime() int64 {
@@ -278,6 +282,9 @@ func (s *State) ApplyStep(step *Step) error {
 		s.routing, s.fixedTerms = newRouting(request), listFixedTerms(request)
 		s.createTimeMicro, s.expiresAtMicro = cmp.Or(request.Import.GetCreatedAtUnixMicro(), step.TimeUnixMicro), request.ExpiresAtUnixMicro
 		s.sealMode, s.externalID = request.SealMode, strings.Clone(request.ExternalId)
+		if request.IsBulk {
+			s.bulkSendID = string(request.RequestId)
+		}
 	} else if !s.routing.applyAction(request) {
 		return fmt.Errorf("step %d has a party_id that is not a party of the envelope", step.Version)
 	}

@@ -73,6 +73,7 @@ type Event struct {
 	PartyID         string   `json:"party_id,omitempty"`
 	PendingPartyIDs []string `json:"pending_party_ids"`
 	ExternalID      string   `json:"external_id,omitempty"`
+	BulkSendID      string   `json:"bulk_send_id,omitempty"`
 	DuplicateOf     string   `json:"duplicate_of,omitempty"`
 }
 

@@ -185,7 +185,7 @@ func visitFeedRows(storage Reader, tenant ids.Tenant, site ids.Site, afterPositi
 
 // resolveIDs adds the ids that the tenant chose. They may be personal data, so rows hold only indexes.
 func (e *FeedEvent) resolveIDs(source *history) {
-	e.ExternalId = source.state.GetExternalID()
+	e.ExternalId, e.BulkSendId = source.state.GetExternalID(), source.state.GetBulkSendID()
 	if e.Row.PartyNumber != 0 {
 		e.PartyId = source.state.GetPartyID(int(e.Row.PartyNumber) - 1)
 	}

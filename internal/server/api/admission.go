@@ -68,7 +68,7 @@ func (c *call) computeDemand() admission.Demand {
 	switch pattern {
 	case envelopesPattern, importsPattern, importDryRunPattern:
 		demand.Class = admission.ClassCreate
-	case bulkSendsPattern:
+	case bulkSendsPattern, bulkVoidPattern:
 		demand.Class = admission.ClassBulk
 	}
 	return demand

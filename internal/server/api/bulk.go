@@ -32,6 +32,8 @@ func (c *call) sendBulk() error {
 		return err
 	}
 	stream := &rowStream{call: c, idMember: fmt.Sprintf(`,"bulk_send_id":"%x"`, bulk.shared.RequestId), needsResult: make([]bool, send.RowCount)}
+	stream.isArray = prefersJSONArray(c.exchange.CopyHeaders().Values("Accept"))
+	defer stream.endArray()
 	for rowIndex := range stream.needsResult {
 		stream.needsResult[rowIndex] = send.IsRowSelected(rowIndex)
 	}
@@ -77,7 +79,9 @@ func (c *call) readBulkSend() (*bulkSend, error) {
 type rowStream struct {
 	call *call
 	// idMember follows the members of each receipt.
-	idMember    string
+	idMember string
+	// isArray makes the lines the elements of one JSON array.
+	isArray     bool
 	needsResult []bool
 	resultCount int
 	lines       []byte
@@ -112,10 +116,18 @@ func (s *rowStream) failRemainingRows(err error) {
 }
 
 func (s *rowStream) startLine(rowIndex int) {
-	if s.resultCount == 0 {
-		s.call.addContentHeaders(contentTypeNDJSON, cacheControlNever)
-		s.call.writeHeader(http.StatusOK, httpserver.UnknownLength)
+	contentType, separator := contentTypeNDJSON, ""
+	if s.isArray {
+		contentType, separator = contentTypeJSON, ","
 	}
+	if s.resultCount == 0 {
+		s.call.addContentHeaders(contentType, cacheControlNever)
+		s.call.writeHeader(http.StatusOK, httpserver.UnknownLength)
+		if s.isArray {
+			separator = "["
+		}
+	}
+	s.lines = append(s.lines, separator...)
 	s.needsResult[rowIndex] = false
 	s.resultCount++
 	s.lines = append(strconv.AppendInt(append(s.lines, `{"row":`...), int64(rowIndex), 10), ',')
@@ -123,6 +135,14 @@ func (s *rowStream) startLine(rowIndex int) {
 
 func (s *rowStream) endLine() {
 	if s.lines = append(s.lines, "}\n"...); len(s.lines) >= maxLineBatchSize {
+		s.flushLines()
+	}
+}
+
+// endArray follows the last line.
+func (s *rowStream) endArray() {
+	if s.isArray && s.resultCount > 0 {
+		s.lines = append(s.lines, "]\n"...)
 		s.flushLines()
 	}
 }

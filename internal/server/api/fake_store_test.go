@@ -204,6 +204,10 @@ func (s *fakeStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storea
 	return nil
 }
 
+func (s *fakeStore) VoidBulkSend(ctx context.Context, _ ids.Tenant, void storeapi.BulkVoid) (storeapi.BulkVoidReport, error) {
+	return storeapi.BulkVoidReport{VoidedCount: 1, NextCursor: void.Cursor}, s.runLocked(ctx, func() error { return nil })
+}
+
 func (s *fakeStore) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, options storeapi.ReadOptions) (record storeapi.Record, err error) {
 	err = s.runLocked(ctx, func() error {
 		stored := s.envelopes[key]

@@ -177,6 +177,11 @@ func TestServerMatchesDocument(t *testing.T) {
 			"--%[1]s\r\nContent-Disposition: form-data; name=request\r\nContent-Type: application/json\r\n\r\n%s\r\n--%[1]s--\r\n", testBoundary, r.body))
 	}
 
+	bulkVoid := testRequest{"POST", "/v1/bulk-sends/" + strings.Repeat("0f", digestLength) + "/void?cursor=next", `{"metadata":{"reason":"wrong file"}}`, asJSON}
+	tenantRequests = append(tenantRequests, bulkVoid)
+	checkAll(200, bulkVoid, bulkVoid.withBody(""), bulk.withHeaders(headers{"Accept": contentTypeJSON}))
+	checkAll(400, bulkVoid.withBody(`{"files":[]}`), bulkVoid.withPath("/v1/bulk-sends/0f/void"), bulkVoid.withPath(bulkVoid.path+"&status=sent"))
+	checkAll(413, bulkVoid.withBody(`{`+newMetadataJSON("k", 51)+`}`))
 	checkAll(409, purge)
 	checkAll(200, dryRun)
 	checkAll(201, imported, asMultipart(imported))
@@ -235,6 +240,7 @@ func TestServerMatchesDocument(t *testing.T) {
 
 	for code, requests := range map[problem.Code][]testRequest{
 		problem.InvalidRequest:    {post},
+		problem.NotFound:          {bulkVoid},
 		problem.InvalidTransition: {mode, declare, accept},
 		problem.Purged:            {create, action, read, holds, hold, release, imported, dryRun},
 		problem.TooLarge:          {put, post, hold},

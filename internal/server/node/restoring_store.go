@@ -42,6 +42,13 @@ func (s restoringStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk st
 	return s.Store.SendBulk(ctx, tenant, bulk, emit)
 }
 
+func (s restoringStore) VoidBulkSend(ctx context.Context, tenant ids.Tenant, void storeapi.BulkVoid) (storeapi.BulkVoidReport, error) {
+	if s.isRestoring() {
+		return storeapi.BulkVoidReport{}, errRestoring
+	}
+	return s.Store.VoidBulkSend(ctx, tenant, void)
+}
+
 func (s restoringStore) CheckPurge(ctx context.Context, key ids.EnvelopeKey) error {
 	if s.isRestoring() {
 		return errRestoring

@@ -125,23 +125,34 @@ func (s *BulkSender) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk *
 	return s.envelopes.selectOrigin(bulk.PeerAttempt != storeapi.NoPeerAttempt || first.Err != nil || first.Receipt.EnvelopeID.Origin != s.site), err
 }
 
-// batchRows groups the selected rows after row 0 by shard. It holds at most one unfinished batch per shard.
+// batchRows groups the selected rows after row 0 by shard.
 func (s *BulkSender) batchRows(tenant ids.Tenant, bulk storeapi.BulkSend, origin ids.Site, pins pinResult) iter.Seq[*rowBatch] {
-	return func(yield func(*rowBatch) bool) {
-		batches := map[ids.Shard]*rowBatch{}
+	return s.batchOperations(func(yield func(int, *shard.Operation) bool) {
 		for rowIndex := 1; rowIndex < bulk.RowCount; rowIndex++ {
 			if !bulk.IsRowSelected(rowIndex) {
 				continue
 			}
 			request := bulk.GetRow(rowIndex)
 			key := s.envelopes.newCreateKey(tenant, request, rowIndex).WithOrigin(origin)
-			id := s.getShard(key)
+			if !yield(rowIndex, newRowOperation(key, request, pins, &bulk)) {
+				return
+			}
+		}
+	})
+}
+
+// batchOperations groups operations, each with its row index, by shard. It holds at most one unfinished batch per shard.
+func (s *BulkSender) batchOperations(operations iter.Seq2[int, *shard.Operation]) iter.Seq[*rowBatch] {
+	return func(yield func(*rowBatch) bool) {
+		batches := map[ids.Shard]*rowBatch{}
+		for rowIndex, operation := range operations {
+			id := s.getShard(ids.EnvelopeKey(operation.EnvelopeKey))
 			if batches[id] == nil {
 				batches[id] = &rowBatch{shard: id}
 			}
 			batch := batches[id]
-			batch.rowIndexes, batch.operations = append(batch.rowIndexes, rowIndex), append(batch.operations, newRowOperation(key, request, pins, &bulk))
-			if batch.size += request.SizeVT(); len(batch.operations) == maxBatchRows || batch.size >= maxBatchSize {
+			batch.rowIndexes, batch.operations = append(batch.rowIndexes, rowIndex), append(batch.operations, operation)
+			if batch.size += operation.Request.SizeVT(); len(batch.operations) == maxBatchRows || batch.size >= maxBatchSize {
 				delete(batches, id)
 				if !yield(batch) {
 					return

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -311,6 +312,7 @@ func convertEvent(event *shard.FeedEvent) storeapi.Event {
 		ID: envelopeID + "-" + site + strconv.FormatUint(position, 16), EnvelopeID: envelopeID, Version: row.GetVersion(),
 		Type: row.GetType().GetName(), Status: row.GetStatus().GetName(), Time: time.UnixMicro(row.GetTimeUnixMicro()).UTC().Format(timeLayout), Site: site,
 		PartyID: event.PartyId, PendingPartyIDs: append([]string{}, event.PendingPartyIds...), ExternalID: event.ExternalId, DuplicateOf: event.DuplicateOf,
+		BulkSendID: hex.EncodeToString(event.BulkSendId),
 	}
 	if row.GetHasExtendedEventId() {
 		converted.ID += "-" + strconv.FormatUint(uint64(row.Version), 16) + "-" + strconv.FormatUint(uint64(row.TimeUnixMicro), 16)

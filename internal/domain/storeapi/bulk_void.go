@@ -1,0 +1,26 @@
+package storeapi
+
+import "serafin.example/store/internal/domain/envelope"
+
+// BulkVoid asks for one part of a pass that voids the open envelopes of a bulk send.
+type BulkVoid struct {
+	BulkSendID []byte
+	// Request has type void. Every envelope gets it as its step.
+	Request *envelope.Request
+	// Cursor is empty, or a BulkVoidReport.NextCursor of either site.
+	Cursor string
+}
+
+// BulkVoidReport is the body of POST /v1/bulk-sends/{id}/void. It counts the envelopes since the start of the pass.
+type BulkVoidReport struct {
+	// VoidedCount includes earlier voids, so a repeat gives the same counts.
+	VoidedCount int `json:"voided"`
+	// AlreadyTerminalCount counts the envelopes that are completed, declined or expired.
+	AlreadyTerminalCount int `json:"already_terminal"`
+	// UnavailableCount counts the envelopes that the site lists, but could not void.
+	UnavailableCount int `json:"unavailable"`
+	// IsComplete means that the pass has ended, its counts omit no envelope, and neither site has an open one.
+	IsComplete bool `json:"complete"`
+	// NextCursor is URL-safe, and empty at the end of the pass.
+	NextCursor string `json:"next_cursor,omitempty"`
+}
