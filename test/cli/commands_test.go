@@ -25,7 +25,7 @@ func TestCommands(t *testing.T) {
 		"Actions": testActions, "Lists": testLists, "Feed": testFeed, "ExportAndVerify": testExportAndVerify,
 		"UntrustedNames": testUntrustedNames, "Connection": testConnection, "InvalidInput": testInvalidInput, "Completion": testCompletion,
 		"BulkSend": testBulkSend, "InvalidCSV": testInvalidCSV, "InterruptedBulkSend": testInterruptedBulkSend,
-		"Replaces": testReplaces, "BulkDates": testBulkDates, "RespelledBulkSend": testRespelledBulkSend,
+		"Replaces": testReplaces, "BulkVoid": testBulkVoid, "BulkDates": testBulkDates, "RespelledBulkSend": testRespelledBulkSend,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -97,6 +97,7 @@ func TestAnswersDoNotDependOnAnotherTenant(t *testing.T) {
 		probes = append(probes, newGet("/v1/envelopes/"+id), newGet("/v1/envelopes/"+id+"?min_version=9"), request{method: http.MethodDelete, path: "/v1/envelopes/" + id},
 			newAction(id, "sign", `{"type":"sign","party_id":"p1"}`), newAction(id, "", `{"type":"view","party_id":"unknown"}`), newAction(id, "", `{"type":"void","expected_version":7}`))
 	}
+	probes = append(probes, request{method: http.MethodPost, path: fmt.Sprintf("/v1/bulk-sends/%x/void", ids.DeriveRequestID("bulk"))})
 	sendProbes := func() (responses []response) {
 		for _, observer := range observers {
 			for _, probe := range probes {

@@ -58,6 +58,8 @@ const (
 	PlaceHold   Kind = "hold"
 	ReleaseHold Kind = "release"
 	ListHolds   Kind = "holds"
+
+	VoidBulkSend Kind = "bulk_void"
 )
 
 // Target is the receiver and the credential of an HTTP request.
@@ -107,6 +109,8 @@ type Operation struct {
 	BulkSendID string            `json:",omitzero"`
 	// Holds is set for each PlaceHold, ReleaseHold and ListHolds.
 	Holds *Holds `json:",omitzero"`
+	// BulkVoid is set for each VoidBulkSend.
+	BulkVoid *BulkVoid `json:",omitzero"`
 	// Page is set for each List and Feed, and SiteStatus for a successful Status.
 	Page       *Page              `json:",omitzero"`
 	SiteStatus *client.SiteStatus `json:",omitzero"`
@@ -144,6 +148,8 @@ type Request struct {
 	ReportsAttempts bool `json:",omitzero"`
 	// IncludesRecord sends Prefer: return=representation.
 	IncludesRecord bool `json:",omitzero"`
+	// Replaces, unless zero, is the precondition of the first of Files.
+	Replaces client.Hash `json:",omitzero"`
 	// Email is the new address of a reassignment.
 	Email string `json:",omitzero"`
 }
@@ -159,6 +165,8 @@ type Step struct {
 	FileHashes     []client.Hash
 	Time           time.Time
 	Email          string `json:",omitzero"`
+	// Replaces is not in a record. The checker takes it from the step's request.
+	Replaces client.Hash `json:"-"`
 }
 
 // IsTerminal reports a status after which an envelope never changes.
@@ -211,6 +219,9 @@ func (o *Operation) String() string {
 	}
 	if o.Holds != nil {
 		text += fmt.Sprintf(" %+v", *o.Holds)
+	}
+	if o.BulkVoid != nil {
+		text += fmt.Sprintf(" %+v", *o.BulkVoid)
 	}
 	if o.SiteStatus != nil {
 		text += fmt.Sprintf(" %+v", *o.SiteStatus)

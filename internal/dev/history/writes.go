@@ -180,6 +180,9 @@ func (r *Request) listFiles() (files []client.File) {
 	for index, file := range r.Files {
 		files = append(files, client.File{Name: fmt.Sprintf("file-%d", index), SHA256: file.Hash})
 	}
+	if len(files) > 0 {
+		files[0].Replaces = r.Replaces
+	}
 	return files
 }
 

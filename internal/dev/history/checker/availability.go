@@ -15,7 +15,7 @@ const minRequestLimit, bytesPerRequest = 256, 20 << 10
 
 // isUnavailable reports a request that got 503 or no answer.
 func isUnavailable(o *operation) bool {
-	return o.IsRetryable() && o.Status != http.StatusTooManyRequests && o.Detail != revokedDetail
+	return o.IsRetryable() && o.Status != http.StatusTooManyRequests && o.Detail != revokedDetail && o.Detail != expandedDetail
 }
 
 // checkCreatesAccepted demands that a running site accepts an upload and a new envelope, whatever it is cut off from.

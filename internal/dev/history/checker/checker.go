@@ -45,6 +45,7 @@ var checks = []check{
 	{name: "one_envelope_per_key", run: checkOneEnvelopePerKey, needsFaults: true},
 	{name: "purge", run: checkPurge},
 	{name: "holds", run: checkHolds},
+	{name: "bulk_void", run: checkBulkVoids},
 	{name: "tenant_isolation", run: checkTenantIsolation},
 	{name: "expiry", run: checkExpiry},
 	{name: "feed", run: checkFeed},

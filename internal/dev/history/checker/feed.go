@@ -94,6 +94,9 @@ func (x *index) matchesState(e *envelope, o *operation) bool {
 	expected := e.states[item.Version]
 	isRedacted := o.Kind == history.Feed && e.purgeStart <= o.End && item.ExternalID == "" && len(item.PendingPartyIDs) == 0
 	hasDetails := item.ExternalID == e.create.ID && slices.Equal(item.PendingPartyIDs, expected.listPendingPartyIDs())
+	if id := e.getBulkSendID(); o.Kind == history.Feed && (id != "" || e.create.RowNumber == 0) {
+		hasDetails = hasDetails && item.BulkSendID == id
+	}
 	return item.Status == expected.status && (hasDetails || isRedacted) && x.getStepStart(e, item.Version) <= o.End
 }
 

@@ -61,7 +61,7 @@ type envelope struct {
 }
 
 func newIndex(recorded *history.History) *index {
-	recorded, unlistedEnvelopes := forgetLostAnswers(recorded)
+	recorded, unlistedEnvelopes := forgetLostAnswers(expandBulkVoids(recorded))
 	sorted := *recorded
 	sorted.Operations = slices.SortedStableFunc(slices.Values(recorded.Operations), func(a, b *operation) int { return cmp.Compare(a.Start, b.Start) })
 	x := &index{History: &sorted, attempts: map[string][]*operation{}, createGroups: map[createKey][]*operation{}, envelopesByName: map[envelopeName]*envelope{}}
@@ -137,7 +137,11 @@ func (x *index) loadSteps(e *envelope) {
 		return
 	}
 	for _, hash := range x.ListSteps(longest.Result.StepHash) {
-		e.steps = append(e.steps, x.Steps[hash])
+		step := x.Steps[hash]
+		if attempts := x.attempts[step.RequestID]; attempts != nil {
+			step.Replaces = attempts[0].Request.Replaces
+		}
+		e.steps = append(e.steps, step)
 	}
 	if creates := x.attempts[e.steps[0].RequestID]; creates != nil {
 		e.create = creates[0].Request

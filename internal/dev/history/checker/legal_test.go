@@ -10,6 +10,16 @@ import (
 
 // legalHistories look wrong, but are allowed.
 var legalHistories = []historyCase{
+	{"bulk void", func(b *builder, create *operation) {
+		b.voidBulkSend(create, true)
+		b.auditEnvelope()
+	}},
+	{"conflict on a replaced file", func(b *builder, create *operation) {
+		first := b.applyWrite("a", testID, b.newReplacement("p1", create))
+		b.rejectAction(b.newReplacement("p2", create), client.CodeVersionConflict)
+		b.applyWrite("a", testID, b.newReplacement("p2", first))
+		b.auditEnvelope()
+	}},
 	{"purge after unanswered releases", releaseHoldsAndPurge},
 	{"list between a release and its condition", listHoldsAfterCondition},
 	{"whole life of an envelope", func(b *builder, create *operation) {

@@ -23,9 +23,10 @@ type loss struct {
 	isTotal bool
 }
 
-// lacksCopy reports whether the step of a request may have no copy left. An expiry has no request to search the disks for.
+// lacksCopy reports whether the step of a request may have no copy left. An expiry has no request to search the disks for,
+// and the steps of a bulk void share theirs.
 func (l loss) lacksCopy(requestID string) bool {
-	return l.isTotal || requestID == "" || l.RequestIDs[requestID]
+	return l.isTotal || requestID == "" || history.IsBulkVoidID(requestID) || l.RequestIDs[requestID]
 }
 
 func listLosses(recorded *history.History) (losses []loss) {
@@ -177,7 +178,7 @@ func mayCauseRejection(action, rejected *operation) bool {
 		return false
 	}
 	return rejected.Code == client.CodeInvalidTransition && action.Request.Type != client.StepView ||
-		rejected.Code == client.CodeVersionConflict && rejected.Request.ExpectedVersion != 0 ||
+		rejected.Code == client.CodeVersionConflict && (rejected.Request.ExpectedVersion != 0 || rejected.Request.Replaces != client.Hash{}) ||
 		rejected.Code == client.CodeIdempotencyKeyReused && action.Request.Key == rejected.Request.Key
 }
 

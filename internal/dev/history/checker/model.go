@@ -108,7 +108,7 @@ func (s state) justifiesRejection(o *operation) bool {
 	case position >= 0:
 		return o.Code == client.CodeIdempotencyKeyReused && s.steps[position].RequestID != o.Request.ID
 	case o.Code == client.CodeVersionConflict:
-		return o.Request.ExpectedVersion != 0 && o.Request.ExpectedVersion != len(s.steps)
+		return o.Request.ExpectedVersion != 0 && o.Request.ExpectedVersion != len(s.steps) || !s.allowsReplacement(o.Request)
 	default:
 		return o.Code == client.CodeInvalidTransition && !s.allowsTransition(o.Request)
 	}

@@ -145,6 +145,10 @@ var plantedBugs = map[string][]historyCase{
 		}},
 	},
 	"justified_rejections": {
+		{"conflict on a current file", func(b *builder, create *operation) {
+			b.rejectAction(b.newReplacement("p1", create), client.CodeVersionConflict)
+			b.auditEnvelope()
+		}},
 		{"stale rejection", func(b *builder, _ *operation) {
 			b.signEnvelope("p1")
 			b.rejectAction(b.newRequest(client.StepSign, "p2"), client.CodeInvalidTransition)
@@ -204,6 +208,11 @@ var plantedBugs = map[string][]historyCase{
 		}},
 	},
 	"steps_match_requests": {
+		{"file replaced twice", func(b *builder, create *operation) {
+			b.applyWrite("a", testID, b.newReplacement("p1", create))
+			b.applyWrite("a", testID, b.newReplacement("p2", create))
+			b.readEnvelope("a")
+		}},
 		{"step of another party", func(b *builder, _ *operation) {
 			b.viewEnvelope("a").Request.PartyID = "p2"
 			b.auditEnvelope()
@@ -252,7 +261,8 @@ var plantedBugs = map[string][]historyCase{
 		{"another bulk_send_id", func(b *builder, create *operation) { b.repeatAtSiteB(create).BulkSendID = "other" }},
 		{"second envelope after two_site", func(b *builder, create *operation) { b.applyWrite("b", "second", create.Request) }},
 	},
-	"holds": plantedHoldBugs,
+	"holds":     plantedHoldBugs,
+	"bulk_void": plantedBulkVoidBugs,
 	"purge": {
 		{"revived envelope", func(b *builder, _ *operation) {
 			completeEnvelope(b)

@@ -30,6 +30,8 @@ var finalStatusesByKind = map[history.Kind][]int{
 	history.Feed:     {http.StatusOK},
 	history.Status:   {http.StatusOK},
 
+	history.VoidBulkSend: {http.StatusOK, http.StatusNotFound},
+
 	history.PlaceHold:   {http.StatusOK, http.StatusNoContent, http.StatusNotFound, http.StatusGone},
 	history.ReleaseHold: {http.StatusOK, http.StatusNoContent, http.StatusNotFound, http.StatusConflict, http.StatusGone},
 	history.ListHolds:   {http.StatusOK, http.StatusNotFound, http.StatusGone},
@@ -137,10 +139,12 @@ func checkStepsMatchRequests(x *index, report reportFunc) {
 				continue // checkExpiry judges it.
 			}
 			attempts := x.attempts[step.RequestID]
-			if attempts == nil || !matchesRequest(step, attempts[0].Request) || step.Version > 1 && attempts[0].EnvelopeID != e.id {
+			if attempts == nil || !matchesRequest(step, attempts[0].Request) || step.Version > 1 && !x.isAddressedTo(attempts[0], e) {
 				report("no client requested step %+v of envelope %s", step, e.id)
 			} else if step.Version > 1 && e.states != nil && !e.states[step.Version-1].allowsTransition(attempts[0].Request) {
 				report("step %+v of envelope %s is not a valid transition", step, e.id)
+			} else if e.states != nil && !e.states[step.Version-1].allowsReplacement(attempts[0].Request) {
+				report("step %+v of envelope %s replaces a file that was not current", step, e.id)
 			}
 		}
 		for _, o := range e.operations {

@@ -22,7 +22,7 @@ func (t *task) createExpiringEnvelope() {
 	}
 }
 
-// sealManually has the only signer sign, and then lets a sealer at each site race.
+// sealManually has the only signer sign, and then lets a sealer or a void at each site race.
 func (t *task) sealManually() {
 	request := t.newCreate(NewParties(1))
 	request.SealMode = client.SealManual
@@ -32,6 +32,10 @@ func (t *task) sealManually() {
 	}
 	t.sendAction(created, t.pickSite(), t.drawAction(created, 10))
 	t.runAtBothSites(func(siteTask *task, site string) {
+		if siteTask.drawChance(25) {
+			siteTask.sendAction(created, site, t.recorder.NewRequest(client.StepVoid))
+			return
+		}
 		seal := t.recorder.NewRequest(client.StepSeal)
 		seal.Files, seal.IsMultipart = []history.File{siteTask.drawFile()}, true
 		siteTask.sendAction(created, site, seal)

@@ -25,7 +25,7 @@ type Options struct {
 	Rate float64
 	// Seed determines the arrival times and the types of the tasks.
 	Seed uint64
-	// IsExtended adds bursts, large bulk sends, medium files, expiry, manual seals, reassignments and lists, and
+	// IsExtended adds bursts, large bulk sends, bulk voids, medium files, expiry, manual seals, replaces, reassignments and lists, and
 	// follows the change feed and the status.
 	IsExtended bool
 	// ReusesBulkKeys follows some bulk sends with one that has the same key and other rows.
@@ -60,6 +60,8 @@ var extendedTaskMix = []taskType{
 	{2, (*task).sealManually},
 	{2, (*task).reassignParty},
 	{2, (*task).listEnvelopes},
+	{2, (*task).signInParallel},
+	{1, (*task).voidBulkSend},
 }
 
 var taskMix = []taskType{

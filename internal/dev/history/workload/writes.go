@@ -144,12 +144,13 @@ func (t *task) drawAction(target *envelope, viewPercent int) *history.Request {
 	return request
 }
 
-func (t *task) sendAction(target *envelope, site string, request *history.Request) {
+func (t *task) sendAction(target *envelope, site string, request *history.Request) *history.Operation {
 	sent := write{target.tenant, target.id, request}
 	appendItem(t.pool, &t.pool.writes, sent)
 	operation := t.sendWrite(sent, site)
 	t.pool.updateEnvelope(target, operation)
 	t.checkFreshness(target, operation)
+	return operation
 }
 
 func (t *task) advanceEnvelope() {
