@@ -139,11 +139,13 @@ func checkStepsMatchRequests(x *index, report reportFunc) {
 				continue // checkExpiry judges it.
 			}
 			attempts := x.attempts[step.RequestID]
-			if attempts == nil || !matchesRequest(step, attempts[0].Request) || step.Version > 1 && !x.isAddressedTo(attempts[0], e) {
+			switch {
+			case attempts == nil || !matchesRequest(step, attempts[0].Request) || step.Version > 1 && !x.isAddressedTo(attempts[0], e):
 				report("no client requested step %+v of envelope %s", step, e.id)
-			} else if step.Version > 1 && e.states != nil && !e.states[step.Version-1].allowsTransition(attempts[0].Request) {
+			case step.Version == 1 || e.states == nil:
+			case !e.states[step.Version-1].allowsTransition(attempts[0].Request):
 				report("step %+v of envelope %s is not a valid transition", step, e.id)
-			} else if e.states != nil && !e.states[step.Version-1].allowsReplacement(attempts[0].Request) {
+			case !e.states[step.Version-1].allowsReplacement(attempts[0].Request):
 				report("step %+v of envelope %s replaces a file that was not current", step, e.id)
 			}
 		}
