@@ -20,7 +20,7 @@ func addApplicationCommands(root *cobra.Command) {
 	group := &cobra.Group{ID: "application", Title: "Envelope Commands:"}
 	root.AddGroup(group)
 	commands := append([]*cobra.Command{
-		newSendCommand(), newBulkSendCommand(), newImportCommand(), newGetCommand(), newListCommand(), newFeedCommand(), newDownloadCommand(),
+		newSendCommand(), newBulkSendCommand(), newImportCommand(), newGetCommand(), newListCommand(), newFeedCommand(), newDownloadCommand(), newLinkCommand(),
 		newExportCommand(), newVerifyCommand(), newPublicKeysCommand(), newPurgeCommand(), newHoldCommand(),
 	}, newActionCommands()...)
 	for _, command := range commands {

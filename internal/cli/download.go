@@ -13,6 +13,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/base/filename"
 	"serafin.example/store/internal/cli/export"
 )
 
@@ -46,7 +47,7 @@ func (s Session) DownloadFiles(ctx context.Context, envelopeID, outputDirectory 
 	if err != nil {
 		return err
 	}
-	outputDirectory = cmp.Or(outputDirectory, export.SanitizeName(envelopeID))
+	outputDirectory = cmp.Or(outputDirectory, filename.SanitizeName(envelopeID))
 	if err := atomicfile.CreateDirectory(vfs.Default, outputDirectory); err != nil {
 		return err
 	}

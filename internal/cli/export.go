@@ -14,6 +14,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/base/filename"
 	"serafin.example/store/internal/cli/export"
 )
 
@@ -37,7 +38,7 @@ func (s Session) ExportEnvelope(ctx context.Context, envelopeID, outputPath stri
 	if err != nil {
 		return err
 	}
-	outputPath = cmp.Or(outputPath, export.SanitizeName(envelopeID)+".zip")
+	outputPath = cmp.Or(outputPath, filename.SanitizeName(envelopeID)+".zip")
 	files := export.ListFiles(record)
 	bar := s.newFileProgressBar(files)
 	err = createFile(outputPath, func(output io.Writer) error {

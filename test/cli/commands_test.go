@@ -26,6 +26,7 @@ func TestCommands(t *testing.T) {
 		"UntrustedNames": testUntrustedNames, "Connection": testConnection, "InvalidInput": testInvalidInput, "Completion": testCompletion,
 		"BulkSend": testBulkSend, "InvalidCSV": testInvalidCSV, "InterruptedBulkSend": testInterruptedBulkSend,
 		"Replaces": testReplaces, "BulkVoid": testBulkVoid, "BulkDates": testBulkDates, "RespelledBulkSend": testRespelledBulkSend,
+		"Link": testLink, "PartyList": testPartyList,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -68,11 +68,11 @@ func BenchmarkBulkSend(b *testing.B) {
 	}
 }
 
-// preparePaging reads all pages of path, and decodes only what leads to the next page.
+// preparePaging reads all pages of path, which ends with "?" or "&", and decodes only what leads to the next page.
 func (f *fixture) preparePaging(path string) operation {
 	return func(b *testing.B) func() {
 		return func() {
-			for query := "?limit=1000"; ; {
+			for query := "limit=1000"; ; {
 				var body bytes.Buffer
 				var page struct {
 					NextCursor string `json:"next_cursor"`
@@ -84,10 +84,21 @@ func (f *fixture) preparePaging(path string) operation {
 				if page.NextCursor == "" && !page.HasMore {
 					return
 				}
-				query = "?limit=1000&cursor=" + url.QueryEscape(page.NextCursor+page.Cursor)
+				query = "limit=1000&cursor=" + url.QueryEscape(page.NextCursor+page.Cursor)
 			}
 		}
 	}
+}
+
+func (f *fixture) prepareIteration(query client.ListQuery) operation {
+	return prepareCall(func(b *testing.B) error {
+		for _, err := range f.client.IterateEnvelopes(b.Context(), query) {
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // BenchmarkRead reads lists and the change feed of 100,000 envelopes.
@@ -107,23 +118,16 @@ func BenchmarkRead(b *testing.B) {
 		f.prepareCommand("list", "--pending-email", email, "--json"),
 	})
 	compareInterfaces(b, "list/all", interfaces{
-		http: f.preparePaging("/v1/envelopes"),
-		client: prepareCall(func(b *testing.B) error {
-			for _, err := range f.client.IterateEnvelopes(b.Context(), client.ListQuery{}) {
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		}),
-		cli: f.prepareCommand("list", "--limit", "0", "--json"),
+		http:   f.preparePaging("/v1/envelopes?"),
+		client: f.prepareIteration(client.ListQuery{}),
+		cli:    f.prepareCommand("list", "--limit", "0", "--json"),
 	})
 	compareInterfaces(b, "feed/100", interfaces{http: f.prepareGet("/v1/events"), client: prepareCall(func(b *testing.B) error {
 		_, err := f.client.ReadEvents(b.Context(), client.EventQuery{})
 		return err
 	})})
 	compareInterfaces(b, "feed/all", interfaces{
-		http: f.preparePaging("/v1/events"),
+		http: f.preparePaging("/v1/events?"),
 		client: prepareCall(func(b *testing.B) (err error) {
 			for page := (client.EventPage{HasMore: true}); page.HasMore && err == nil; {
 				page, err = f.client.ReadEvents(b.Context(), client.EventQuery{Cursor: page.Cursor, Limit: 1000})

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,12 +49,14 @@ func (f flood) countRefusals(t *testing.T) int {
 	return int(refusalCount.Load())
 }
 
-func newFloods(t *testing.T, api *client.Client) map[string]flood {
+func newFloods(t *testing.T, api *client.Client, browser *http.Client) map[string]flood {
 	const pageLength = 1000
 	ctx, document := t.Context(), client.NewFile("contract.pdf", make([]byte, 64<<10))
 	row := client.BulkRow{Parties: []client.Party{{ID: "p1", Name: "Signer", Email: "signer@example.com", Role: client.RoleSigner, Order: 1}}}
 	require.NoError(t, api.SendBulk(ctx, client.BulkRequest{Title: "Contract", Documents: []client.File{document}, Rows: slices.Repeat([]client.BulkRow{row}, pageLength)},
 		func(client.BulkResult) error { return nil }))
+	link, err := api.CreateDownloadLink(ctx, document.SHA256, client.LinkOptions{Lifetime: time.Hour})
+	require.NoError(t, err)
 	var feedReadCount atomic.Int64
 	return map[string]flood{
 		"feed": {16, 0, func() error {
@@ -80,6 +83,14 @@ func newFloods(t *testing.T, api *client.Client) map[string]flood {
 			_, err := api.DownloadFile(ctx, document.SHA256, io.Discard)
 			return err
 		}},
+		"download through a link": {1100, 0, func() error {
+			status, _, err := fetchLink(browser, link.URL)
+			if status == http.StatusTooManyRequests {
+				return &client.Problem{Status: status, Code: client.CodeOverloaded}
+			}
+			assert.Equal(t, http.StatusOK, status)
+			return err
+		}},
 		"upload": {20, 0, func() error {
 			_, err := api.UploadFile(ctx, client.NewFile("scan.pdf", append(make([]byte, 1<<20), rand.Text()...)))
 			return err
@@ -97,7 +108,7 @@ func TestFloodGets429OnlyWhileAnotherTenantsStepsAreSlow(t *testing.T) {
 		api, err := client.New(options)
 		require.NoError(t, err)
 		defer api.CloseIdleConnections()
-		floods := newFloods(t, api)
+		floods := newFloods(t, api, newBrowser(s))
 		for name, current := range floods {
 			require.Zero(t, current.countRefusals(t), "%s without another tenant", name)
 		}

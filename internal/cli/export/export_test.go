@@ -230,7 +230,7 @@ func FuzzLocalName(f *testing.F) {
 	f.Fuzz(func(t *testing.T, name string) {
 		localName := File{StoredFile: client.StoredFile{Name: name}, Number: 1}.GetLocalName()
 		require.True(t, strings.HasPrefix(localName, "001-") && filepath.IsLocal(localName) && utf8.ValidString(localName))
-		require.False(t, strings.ContainsAny(localName, reservedCharacters) || strings.HasSuffix(localName, "."))
+		require.False(t, strings.ContainsAny(localName, `/\:*?"<>|`) || strings.HasSuffix(localName, "."))
 		require.False(t, strings.ContainsFunc(localName, func(character rune) bool { return unicode.In(character, unicode.Cc, unicode.Cf) }))
 		require.Less(t, len(localName), 255)
 	})

@@ -2,20 +2,10 @@ package export
 
 import (
 	"fmt"
-	"path"
-	"strings"
 	"time"
-	"unicode"
 
 	"serafin.example/store/client"
-)
-
-const (
-	// maxStemSize and maxExtensionSize keep a name well below the 255 bytes of common file systems.
-	maxStemSize      = 150
-	maxExtensionSize = 20
-	// reservedCharacters are path separators, or invalid on Windows.
-	reservedCharacters = `/\:*?"<>|`
+	"serafin.example/store/internal/base/filename"
 )
 
 // File is a document or an attachment of a record.
@@ -41,25 +31,6 @@ func ListFiles(record *client.Record) (files []File) {
 
 // GetLocalName returns a name that is one path element on every platform, whatever the record's name is.
 // The prefix makes it unique, and keeps it from being hidden, a device such as NUL, or a command-line option.
-func (f File) GetLocalName() string { return f.getPrefix() + SanitizeName(f.Name) }
+func (f File) GetLocalName() string { return f.getPrefix() + filename.SanitizeName(f.Name) }
 
 func (f File) getPrefix() string { return fmt.Sprintf("%03d-", f.Number) }
-
-// SanitizeName replaces reserved and unprintable characters, and shortens the name while keeping its extension.
-func SanitizeName(name string) string {
-	name = strings.Map(func(character rune) rune {
-		if !unicode.IsPrint(character) || strings.ContainsRune(reservedCharacters, character) {
-			return '_'
-		}
-		return character
-	}, name)
-	extension := path.Ext(name)
-	if len(extension) > maxExtensionSize {
-		extension = ""
-	}
-	stem := strings.TrimSuffix(name, extension)
-	if name = strings.TrimRight(strings.ToValidUTF8(stem[:min(len(stem), maxStemSize)], "")+extension, ". "); name == "" {
-		return "file"
-	}
-	return name
-}

@@ -120,9 +120,28 @@ func (r *Recorder) DownloadFile(ctx context.Context, target Target, fileHash cli
 
 // DownloadSuffix makes one attempt to get the bytes of file from offset on.
 func (r *Recorder) DownloadSuffix(ctx context.Context, target Target, file File, offset int) *Operation {
+	return r.fetchSuffix(ctx, target, "/v1/files/"+file.Hash.String(), file, offset)
+}
+
+// DownloadThroughLink makes one attempt to get a link at issuer, and then one like DownloadSuffix through that link.
+// Both are recorded as downloads, because both must find the file.
+func (r *Recorder) DownloadThroughLink(ctx context.Context, issuer, target Target, file File, offset int) *Operation {
+	operation := &Operation{Kind: Download, Target: issuer, FileHash: file.Hash}
+	var link client.DownloadLink
+	isIssued := r.fetchPage(ctx, operation, httpRequest{method: http.MethodPost, path: "/v1/files/" + file.Hash.String() + "/links"}, &link)
+	if isIssued && link.Size != int64(file.Size) {
+		operation.Defect = fmt.Sprintf("the link states the size %d; expected %d", link.Size, file.Size)
+	}
+	if recorded := r.addOperation(operation); !isIssued {
+		return recorded
+	}
+	return r.fetchSuffix(ctx, target, link.Path, file, offset)
+}
+
+func (r *Recorder) fetchSuffix(ctx context.Context, target Target, path string, file File, offset int) *Operation {
 	operation := &Operation{Kind: Download, Target: target, FileHash: file.Hash}
 	body, isSuccess := r.fetchAnswer(ctx, operation, httpRequest{
-		method: http.MethodGet, path: "/v1/files/" + file.Hash.String(), header: map[string]string{"Range": fmt.Sprintf("bytes=%d-", offset)},
+		method: http.MethodGet, path: path, header: map[string]string{"Range": fmt.Sprintf("bytes=%d-", offset)},
 	})
 	if isSuccess && !bytes.Equal(body, file.GetContent()[offset:]) {
 		operation.Defect = fmt.Sprintf("the %d bytes received are not those from offset %d", len(body), offset)

@@ -36,6 +36,7 @@ type Identity struct {
 
 type verifiedToken struct {
 	identity Identity
+	keyID    string
 	// issuedAt is zero if the token does not state it.
 	issuedAt, expiresAt time.Time
 	lastUseUnixTime     atomic.Int64
@@ -44,6 +45,7 @@ type verifiedToken struct {
 // Verifier checks tokens against public keys and a revocation list. It is safe for concurrent use.
 type Verifier struct {
 	policy        atomic.Pointer[policy]
+	linkKey       atomic.Pointer[[]byte]
 	hasPassed     func(deadline time.Time) bool
 	authorityKeys []crypto.PublicKey
 }
@@ -85,17 +87,26 @@ func (v *Verifier) SetPolicy(keys jose.JSONWebKeySet, revocations Revocations) {
 	v.policy.Store(&policy{keys: keys, revocations: revocations, cache: cache})
 }
 
-// VerifyToken returns the identity in token. The error never contains the token.
-func (v *Verifier) VerifyToken(token string) (Identity, error) {
+// findVerifiedToken checks everything except the expiry time.
+func (v *Verifier) findVerifiedToken(token string) (*verifiedToken, error) {
 	current := v.policy.Load()
 	// Get would take an exclusive lock. With Peek a busy token is verified again once per cacheCapacity new ones.
 	verified, isCached := current.cache.Peek(token)
 	if !isCached {
 		var err error
 		if verified, err = current.checkToken(token, v.authorityKeys); err != nil {
-			return Identity{}, err
+			return nil, err
 		}
 		current.cache.Add(strings.Clone(token), verified)
+	}
+	return verified, nil
+}
+
+// VerifyToken returns the identity in token. The error never contains the token.
+func (v *Verifier) VerifyToken(token string) (Identity, error) {
+	verified, err := v.findVerifiedToken(token)
+	if err != nil {
+		return Identity{}, err
 	}
 	verified.recordUse()
 	if v.hasPassed(verified.expiresAt) {
@@ -147,7 +158,7 @@ func (p *policy) checkToken(token string, authorityKeys []crypto.PublicKey) (*ve
 	if !claims.IsOperator {
 		identity.Tenant = ids.NewTenant(claims.TenantName)
 	}
-	return &verifiedToken{identity: identity, issuedAt: content.getIssueTime(), expiresAt: claims.ExpiresAt}, nil
+	return &verifiedToken{identity: identity, keyID: parsed.Headers[0].KeyID, issuedAt: content.getIssueTime(), expiresAt: claims.ExpiresAt}, nil
 }
 
 // TokenInfo is what a token states about itself.

@@ -48,8 +48,8 @@ func (c *call) runAdmitted(handle func(*call) error) error {
 func (c *call) computeDemand() admission.Demand {
 	demand := admission.Demand{Account: admission.Account{Tenant: c.identity.Tenant, Class: admission.ClassStep}}
 	pattern := c.route.pattern
-	isFileRoute := pattern == filesPattern || pattern == filePattern
-	if c.request.Method != http.MethodPost && c.request.Method != http.MethodPut || pattern == eventsPattern {
+	isFileRoute := c.isFileRoute()
+	if c.request.Method != http.MethodPost && c.request.Method != http.MethodPut || pattern == eventsPattern || pattern == linksPattern {
 		if isFileRoute {
 			demand.Class = admission.ClassDownload
 		} else if pattern == envelopesPattern || pattern == eventsPattern {

@@ -38,6 +38,10 @@ func (c *call) getFile() error {
 	if err != nil {
 		return err
 	}
+	return c.serveFile(hash, hint)
+}
+
+func (c *call) serveFile(hash ids.Hash, hint ids.EnvelopeKey) error {
 	file, size, err := c.Store.OpenFile(c.ctx, ids.NewFileKey(c.identity.Tenant, hash), hint)
 	if err != nil {
 		return err
@@ -69,7 +73,12 @@ func (c *call) getFile() error {
 }
 
 func (c *call) writeFileHeader(entityTag string, selected byteRange, size int64) {
-	c.addContentHeaders(contentTypeBinary, cacheControlFile)
+	contentType := contentTypeBinary
+	if c.link != nil {
+		contentType = c.link.ContentType
+		c.exchange.AddHeader("Content-Disposition", formatDisposition(*c.link))
+	}
+	c.addContentHeaders(contentType, cacheControlFile)
 	c.exchange.AddHeader("Etag", entityTag)
 	c.exchange.AddHeader("Accept-Ranges", "bytes")
 	status := http.StatusOK

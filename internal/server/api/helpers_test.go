@@ -85,8 +85,12 @@ func newFixture(t testing.TB) *fixture {
 	_, err = store.PutFile(t.Context(), ids.NewTenant("demo"), storeapi.FileContent{Body: strings.NewReader(documentContent)})
 	require.NoError(t, err)
 	keys := jose.JSONWebKeySet{Keys: []jose.JSONWebKey{key}}
+	verifier, links := auth.NewVerifier(keys), LinkOptions{GetTime: time.Now, IsEnabled: func() bool { return true }}
+	linkKey, err := auth.DeriveLinkKey(key)
+	require.NoError(t, err)
+	verifier.SetLinkKey(linkKey)
 	return &fixture{
-		t: t, store: store, limits: defaultLimits, options: Options{Store: store, Verifier: auth.NewVerifier(keys), GetSealKeys: func() jose.JSONWebKeySet { return keys }},
+		t: t, store: store, limits: defaultLimits, options: Options{Store: store, Verifier: verifier, Links: links, GetSealKeys: func() jose.JSONWebKeySet { return keys }},
 		tenantToken: issueToken("demo", auth.AllScopes), otherToken: issueToken("other", auth.AllScopes), operatorToken: issueToken("", 0), issueToken: issueToken, dial: new(net.Dialer).DialContext,
 	}
 }

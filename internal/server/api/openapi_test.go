@@ -40,7 +40,7 @@ func TestDocumentListsTheRoutes(t *testing.T) {
 	var served, documented []string
 	for _, route := range documentedRoutes {
 		for method := range route.operations {
-			served = append(served, fmt.Sprint(method, route.pattern, route.access == AccessPublic))
+			served = append(served, fmt.Sprint(method, route.pattern, route.access == AccessPublic || route.access == accessLink))
 		}
 	}
 	for path, item := range loadDocument(t).Paths.Map() {
@@ -161,7 +161,10 @@ func TestServerMatchesDocument(t *testing.T) {
 	tenantRequests, operatorRequests := []testRequest{put, post, get, head, filePlacement, create, action, read, purge, bulk, list, events}, []testRequest{mode, declare, accept}
 	holds := testRequest{method: "GET", path: envelopePath + "/holds"}
 	hold, release := testRequest{method: "PUT", path: holds.path + "/case"}, testRequest{method: "DELETE", path: holds.path + "/case"}
-	tenantRequests = append(tenantRequests, holds, hold, release)
+	newLink := testRequest{"POST", documentPath + "/links", `{"name":"lease.bin","content_type":"a/b","disposition":"inline","lifetime_seconds":600}`, asJSON}
+	linkPath := c.createLink(newLink.body).Path
+	linkedRequests := []testRequest{get.withPath(linkPath), head.withPath(linkPath)}
+	tenantRequests = append(tenantRequests, holds, hold, release, newLink)
 	eventsByForm := testRequest{"POST", "/v1/events", "cursor=now&limit=5&wait_seconds=0", headers{"Content-Type": "application/x-www-form-urlencoded"}}
 	tenantRequests = append(tenantRequests, eventsByForm)
 	imported := testRequest{"POST", importsPattern, fullImportJSON, asJSON}.withHeaders(headers{"Prefer": "return=representation"})
@@ -182,6 +185,22 @@ func TestServerMatchesDocument(t *testing.T) {
 	checkAll(200, bulkVoid, bulkVoid.withBody(""), bulk.withHeaders(headers{"Accept": contentTypeJSON}))
 	checkAll(400, bulkVoid.withBody(`{"files":[]}`), bulkVoid.withPath("/v1/bulk-sends/0f/void"), bulkVoid.withPath(bulkVoid.path+"&status=sent"))
 	checkAll(413, bulkVoid.withBody(`{`+newMetadataJSON("k", 51)+`}`))
+	checkAll(200, newLink)
+	checkAll(400, newLink.withBody("{"))
+	checkAll(404, newLink.withPath("/v1/files/"+unknownHash+"/links"))
+	checkAll(413, newLink.withBody(strings.Repeat(" ", maxJSONLength+1)))
+	for _, download := range linkedRequests {
+		checkAll(200, download)
+		checkAll(206, download.withHeaders(headers{"Range": "bytes=1-2"}))
+		checkAll(304, download.withHeaders(headers{"If-None-Match": `"` + documentHash + `"`}))
+		checkAll(401, download.withPath(linkPath+"x"))
+		checkAll(416, download.withHeaders(headers{"Range": "bytes=100-"}))
+		for _, code := range []problem.Code{problem.NotFound, problem.Overloaded, problem.Unavailable} {
+			injected.Store(problem.Errorf(code, "injected"))
+			checkAll(statusByCode[code], download)
+		}
+		injected.Store(nil)
+	}
 	checkAll(409, purge)
 	checkAll(200, dryRun)
 	checkAll(201, imported, asMultipart(imported))

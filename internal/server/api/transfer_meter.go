@@ -21,13 +21,18 @@ type transferMeter struct {
 	prepaidBytes int64
 }
 
+func (c *call) isFileRoute() bool {
+	pattern := c.route.pattern
+	return pattern == filesPattern || pattern == filePattern || pattern == linksPattern || pattern == downloadPattern
+}
+
 // admitTransfer can wait and refuse, unless the request is a create or an action of ordinary size.
 func (c *call) admitTransfer() error {
 	account := c.account
-	switch isFileRoute := c.route.pattern == filesPattern || c.route.pattern == filePattern; {
+	switch {
 	case account.Class == admission.ClassTransfer:
 		account.Class = admission.ClassUpload
-	case !isFileRoute:
+	case !c.isFileRoute():
 		return nil
 	}
 	prepaidBytes := int64(downloadEstimate)

@@ -77,6 +77,7 @@ func Open(options Options) (*Ring, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.verifier.SetLinkKey(empty.linkKey)
 	r.current.Store(empty)
 	r.stored.Store(empty)
 	var stored []byte
@@ -140,6 +141,7 @@ func (r *Ring) applyChanges(encoded []byte) (invalidErr error) {
 		return err
 	}
 	r.verifier.SetPolicy(next.tokenKeys, next.revocations)
+	r.verifier.SetLinkKey(next.linkKey)
 	r.current.Store(next)
 	slog.Info("keys changed", "change_count", len(changes), "seal_key_id", next.sealer.GetKeyID(),
 		"token_key_count", len(next.tokenKeys.Keys), "revoked_token_count", len(next.revocations.TokenIDs))

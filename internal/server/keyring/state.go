@@ -38,6 +38,8 @@ type state struct {
 	newestTokenKeyID       string
 	newestTokenKeySequence int
 	sealer                 *envelope.Sealer
+	// linkKey follows from the key of sealer alone, so a leaked seal key forges no link after a rotation.
+	linkKey []byte
 	// restore is the latest change of kind SetRestore.
 	restore keychange.Change
 }
@@ -98,6 +100,9 @@ func computeState(initial InitialKeys, changes map[keychange.Digest]keychange.Si
 	latest := slices.MaxFunc(activations, func(a, b keychange.Change) int {
 		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), strings.Compare(a.ID, b.ID))
 	})
+	if s.linkKey, err = auth.DeriveLinkKey(privateSealKeys[latest.ID]); err != nil {
+		return nil, err
+	}
 	s.sealer, err = envelope.NewSealer(privateSealKeys[latest.ID], slices.Collect(maps.Values(privateSealKeys))...)
 	return s, err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/server/adminapi"
 	"serafin.example/store/internal/server/api"
@@ -40,6 +41,10 @@ func (n *node) openKeys(stopping <-chan struct{}) error {
 	return nil
 }
 
+func (n *node) getLinkOptions() api.LinkOptions {
+	return api.LinkOptions{GetTime: n.clock.GuessTime, IsEnabled: func() bool { return n.transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules) }}
+}
+
 // addOperatorFeatures completes options with the keys, the diagnostics, the status page and the metrics.
 func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	var diagnosis *diagnostics.Service
@@ -63,6 +68,7 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	})
 	options.Verifier, options.GetSealKeys, options.ObserveRequest = n.keys.GetVerifier(), n.keys.GetSealKeys, registry.ObserveRequest
 	options.RecordTenantName, options.Routes = n.tenants.RecordTenantName, append(options.Routes, adminapi.GetTenantRoute(n.tenants))
+	options.Links = n.getLinkOptions()
 	options.CheckDisks, options.NodeName = n.checkShardDisks, n.process.Self.String()
 	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), adminapi.GetMergeRoutes(n.merge)), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), diagnostics.NewStatusPageRoute())
 	options.Routes = append(options.Routes, adminapi.GetArchiveRoutes(n.archiver, n.process.Self.GetSite())...)

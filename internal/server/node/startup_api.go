@@ -65,6 +65,7 @@ func (n *node) serveStartupAPI(admission context.Context) (stop func()) {
 		}
 		server := api.NewStartupServer(api.Options{
 			Verifier: n.keys.GetVerifier(), GetSealKeys: n.keys.GetSealKeys, TLSConfig: n.process.APITLS, ShardCount: n.process.ShardCount, AuditLog: n.auditLog,
+			Links: n.getLinkOptions(),
 			Routes: []api.Route{
 				n.getRecoveryRoute(), n.keys.GetRoute(), statusRoute, diagnostics.NewStatusPageRoute(),
 				{Pattern: "/v1/admin/site/declare-peer-destroyed", Access: api.AccessOperator, Handlers: map[string]api.Handler{http.MethodPost: n.deferDeclaration}},

@@ -61,6 +61,13 @@ func (t *task) downloadFile() {
 	}
 }
 
+func (t *task) downloadThroughLink() {
+	if file, isFound := pickSkewed(t.pool, t.random, &t.pool.files); isFound {
+		issuer, target := t.recorder.PickTarget(file.tenant, t.pickSite()), t.recorder.PickTarget(file.tenant, t.pickSite())
+		t.recorder.DownloadThroughLink(t.ctx, issuer, target, file.File, t.random.IntN(file.Size))
+	}
+}
+
 // probeAbsentData asks for an envelope and a file as an arbitrary tenant, and references a file that was never uploaded.
 func (t *task) probeAbsentData() {
 	target := t.recorder.PickTarget(pickUniform(t.random, t.recorder.ListTenants()), t.pickSite())

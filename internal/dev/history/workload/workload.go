@@ -62,6 +62,7 @@ var extendedTaskMix = []taskType{
 	{2, (*task).listEnvelopes},
 	{2, (*task).signInParallel},
 	{1, (*task).voidBulkSend},
+	{1, (*task).downloadThroughLink},
 }
 
 var taskMix = []taskType{
