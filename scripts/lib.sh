@@ -6,13 +6,25 @@ start_cluster() {
 	directory=$(mktemp -d)
 	chmod 755 "$directory"
 	cluster_file=$directory/cluster/cluster.json
+	trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$directory"' EXIT
+	launch_cluster "$@"
+}
+
+launch_cluster() {
 	"$@" --dir "$directory/cluster" --base-port 0 >"$directory/server.log" 2>&1 &
 	server_pid=$!
-	trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$directory"' EXIT
 	until [[ -f $cluster_file ]]; do
 		kill -0 "$server_pid" 2>/dev/null || { cat "$directory/server.log" >&2; exit 1; }
 		sleep 0.2
 	done
+}
+
+# restart_cluster COMMAND... stops the cluster of start_cluster, empties its logs, and returns once COMMAND has resumed it.
+restart_cluster() {
+	kill "$server_pid"
+	wait "$server_pid" || true
+	rm -f "$cluster_file" "$directory"/cluster/logs/*
+	launch_cluster "$@"
 }
 
 # get_status SITE prints /v1/status of the site's first node, or nothing if it does not answer.
