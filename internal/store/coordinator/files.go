@@ -237,6 +237,12 @@ func (s *EnvelopeService) checkAbsentFile(ctx context.Context, lookups *referenc
 	if isReferenced, err = lookups.startLookup(key).waitForResult(ctx); !isReferenced {
 		return false, err
 	}
+	if s.hasArchive() {
+		// A purge since the lookup has removed an evicted file at once.
+		if isReferenced, err = (&referenceLookups{batcher: s.references}).startLookup(key).waitForResult(ctx); !isReferenced {
+			return false, err
+		}
+	}
 	return true, s.options.Files.Resolver.Check(ctx, []ids.FileInfo{{Key: key, Size: blob.UnknownSize}})
 }
 
