@@ -80,14 +80,22 @@ func (c *QuorumClient) listFromNode(ctx context.Context, node ids.NodeID, keys k
 	if err := c.callNode(ctx, node, transport.ChannelBulkBacklog, methodList, request, &reply); err != nil {
 		return nil, answerUnknown, err
 	}
-	if len(reply.Keys) != len(reply.Sizes)*ids.FileKeyLength {
-		return nil, answerUnknown, fmt.Errorf("node %s listed %d key bytes for %d sizes", node, len(reply.Keys), len(reply.Sizes))
-	}
-	files := make([]ids.FileInfo, len(reply.Sizes))
-	for index, size := range reply.Sizes {
-		files[index] = ids.FileInfo{Key: ids.FileKey(reply.Keys[index*ids.FileKeyLength:]), Size: size}
+	files, err := decodeListedFiles(node, reply.Keys, reply.Sizes)
+	if err != nil {
+		return nil, answerUnknown, err
 	}
 	return files, answer(reply.NegativeAnswer), nil
+}
+
+func decodeListedFiles(node ids.NodeID, keys []byte, sizes []int64) ([]ids.FileInfo, error) {
+	if len(keys) != len(sizes)*ids.FileKeyLength {
+		return nil, fmt.Errorf("node %s listed %d key bytes for %d sizes", node, len(keys), len(sizes))
+	}
+	files := make([]ids.FileInfo, len(sizes))
+	for index, size := range sizes {
+		files[index] = ids.FileInfo{Key: ids.FileKey(keys[index*ids.FileKeyLength:]), Size: size}
+	}
+	return files, nil
 }
 
 // ListGroup returns, in ascending order, the first limit files of group at this site whose keys are

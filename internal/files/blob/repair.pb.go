@@ -327,6 +327,139 @@ func (x *ListReply) GetNegativeAnswer() int64 {
 	return 0
 }
 
+// RecentRequest asks for a comparison of some buckets of a group without the files that either node has recently added or removed.
+type RecentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Bit i selects bucket i.
+	Buckets uint64 `protobuf:"fixed64,2,opt,name=buckets,proto3" json:"buckets,omitempty"`
+	// The concatenated keys of the sender's recent changes in those buckets.
+	Keys          []byte `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentRequest) Reset() {
+	*x = RecentRequest{}
+	mi := &file_internal_files_blob_repair_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentRequest) ProtoMessage() {}
+
+func (x *RecentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_files_blob_repair_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentRequest.ProtoReflect.Descriptor instead.
+func (*RecentRequest) Descriptor() ([]byte, []int) {
+	return file_internal_files_blob_repair_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecentRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RecentRequest) GetBuckets() uint64 {
+	if x != nil {
+		return x.Buckets
+	}
+	return 0
+}
+
+func (x *RecentRequest) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// RecentReply divides the recent changes of both nodes by whether the receiver of the request holds the file.
+type RecentReply struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	HeldKeys   []byte                 `protobuf:"bytes,1,opt,name=held_keys,json=heldKeys,proto3" json:"held_keys,omitempty"`
+	HeldSizes  []int64                `protobuf:"varint,2,rep,packed,name=held_sizes,json=heldSizes,proto3" json:"held_sizes,omitempty"`
+	AbsentKeys []byte                 `protobuf:"bytes,3,opt,name=absent_keys,json=absentKeys,proto3" json:"absent_keys,omitempty"`
+	// One element per selected bucket, without the files above.
+	Summaries     []*SetSummary `protobuf:"bytes,4,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentReply) Reset() {
+	*x = RecentReply{}
+	mi := &file_internal_files_blob_repair_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentReply) ProtoMessage() {}
+
+func (x *RecentReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_files_blob_repair_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentReply.ProtoReflect.Descriptor instead.
+func (*RecentReply) Descriptor() ([]byte, []int) {
+	return file_internal_files_blob_repair_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RecentReply) GetHeldKeys() []byte {
+	if x != nil {
+		return x.HeldKeys
+	}
+	return nil
+}
+
+func (x *RecentReply) GetHeldSizes() []int64 {
+	if x != nil {
+		return x.HeldSizes
+	}
+	return nil
+}
+
+func (x *RecentReply) GetAbsentKeys() []byte {
+	if x != nil {
+		return x.AbsentKeys
+	}
+	return nil
+}
+
+func (x *RecentReply) GetSummaries() []*SetSummary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
 var File_internal_files_blob_repair_proto protoreflect.FileDescriptor
 
 const file_internal_files_blob_repair_proto_rawDesc = "" +
@@ -354,7 +487,18 @@ const file_internal_files_blob_repair_proto_rawDesc = "" +
 	"\tListReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12'\n" +
-	"\x0fnegative_answer\x18\x03 \x01(\x12R\x0enegativeAnswerB+Z)serafin.example/store/internal/files/blobb\x06proto3"
+	"\x0fnegative_answer\x18\x03 \x01(\x12R\x0enegativeAnswer\"S\n" +
+	"\rRecentRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\abuckets\x18\x02 \x01(\x06R\abuckets\x12\x12\n" +
+	"\x04keys\x18\x03 \x01(\fR\x04keys\"\xa5\x01\n" +
+	"\vRecentReply\x12\x1b\n" +
+	"\theld_keys\x18\x01 \x01(\fR\bheldKeys\x12\x1d\n" +
+	"\n" +
+	"held_sizes\x18\x02 \x03(\x03R\theldSizes\x12\x1f\n" +
+	"\vabsent_keys\x18\x03 \x01(\fR\n" +
+	"absentKeys\x129\n" +
+	"\tsummaries\x18\x04 \x03(\v2\x1b.serafin.blob.v1.SetSummaryR\tsummariesB+Z)serafin.example/store/internal/files/blobb\x06proto3"
 
 var (
 	file_internal_files_blob_repair_proto_rawDescOnce sync.Once
@@ -368,21 +512,24 @@ func file_internal_files_blob_repair_proto_rawDescGZIP() []byte {
 	return file_internal_files_blob_repair_proto_rawDescData
 }
 
-var file_internal_files_blob_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_files_blob_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_files_blob_repair_proto_goTypes = []any{
-	(*GroupList)(nil),   // 0: serafin.blob.v1.GroupList
-	(*SummaryList)(nil), // 1: serafin.blob.v1.SummaryList
-	(*SetSummary)(nil),  // 2: serafin.blob.v1.SetSummary
-	(*ListRequest)(nil), // 3: serafin.blob.v1.ListRequest
-	(*ListReply)(nil),   // 4: serafin.blob.v1.ListReply
+	(*GroupList)(nil),     // 0: serafin.blob.v1.GroupList
+	(*SummaryList)(nil),   // 1: serafin.blob.v1.SummaryList
+	(*SetSummary)(nil),    // 2: serafin.blob.v1.SetSummary
+	(*ListRequest)(nil),   // 3: serafin.blob.v1.ListRequest
+	(*ListReply)(nil),     // 4: serafin.blob.v1.ListReply
+	(*RecentRequest)(nil), // 5: serafin.blob.v1.RecentRequest
+	(*RecentReply)(nil),   // 6: serafin.blob.v1.RecentReply
 }
 var file_internal_files_blob_repair_proto_depIdxs = []int32{
 	2, // 0: serafin.blob.v1.SummaryList.summaries:type_name -> serafin.blob.v1.SetSummary
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: serafin.blob.v1.RecentReply.summaries:type_name -> serafin.blob.v1.SetSummary
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_files_blob_repair_proto_init() }
@@ -396,7 +543,7 @@ func file_internal_files_blob_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_files_blob_repair_proto_rawDesc), len(file_internal_files_blob_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,6 +37,9 @@ func (r *Repairer) registerRepairHandlers() {
 		}
 		return &SummaryList{}
 	})
+	r.handleInTask(methodCompareRecent, transport.ScopeSite, func(_ context.Context, _ ids.NodeID, payload []byte) ([]byte, error) {
+		return r.local.serveRecentComparison(payload)
+	})
 	r.handleInTask(methodList, transport.ScopeSite, func(_ context.Context, _ ids.NodeID, payload []byte) ([]byte, error) {
 		return r.local.serveList(payload)
 	})

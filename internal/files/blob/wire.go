@@ -17,11 +17,12 @@ const (
 	// methodLookUp takes a lookup and returns one answer per key.
 	methodLookUp = transport.MethodBlobLookUp
 	// methodRead takes chunk addresses and returns an answer for each, followed by the chunk if it is held.
-	methodRead         = transport.MethodBlobRead
-	methodGetSummaries = transport.MethodBlobGetSummaries
-	methodGetBuckets   = transport.MethodBlobGetBuckets
-	methodList         = transport.MethodBlobList
-	methodHint         = transport.MethodBlobHint
+	methodRead          = transport.MethodBlobRead
+	methodGetSummaries  = transport.MethodBlobGetSummaries
+	methodGetBuckets    = transport.MethodBlobGetBuckets
+	methodCompareRecent = transport.MethodBlobCompareRecent
+	methodList          = transport.MethodBlobList
+	methodHint          = transport.MethodBlobHint
 	// methodGetCoverage takes and returns a CoverageReport.
 	methodGetCoverage = transport.MethodBlobGetCoverage
 	// methodCompare takes a ComparisonRequest and returns a ComparisonReply.

@@ -33,6 +33,8 @@ type indexGroup struct {
 	// buckets is nil if the group never held a file.
 	buckets *bucketSummaries
 	pins    pinSet
+	// recentKeys holds the files that were last added or removed since Open.
+	recentKeys keyRing
 }
 
 // indexedFile is a present entry and its key.
@@ -83,6 +85,9 @@ func (x *index) setEntry(g *indexGroup, key ids.FileKey, previous, next entry) {
 	}
 	g.changed[key] = next
 	g.buckets.replaceEntry(key, previous, next)
+	if previous.isPresent() != next.isPresent() {
+		g.recentKeys.addKey(key)
+	}
 	x.packs.replaceEntry(previous, next)
 	x.changeCount.Add(1)
 }

@@ -34,6 +34,8 @@ func GetBucketRange(group ids.FileGroup, bucketIndex int) (start, end ids.FileKe
 	return start, end
 }
 
+func getBucketIndex(key ids.FileKey) uint16 { return binary.BigEndian.Uint16(key[:]) % BucketCount }
+
 func (s *Summary) addSummary(other Summary) {
 	s.FileCount += other.FileCount
 	s.ByteCount += other.ByteCount
@@ -53,7 +55,7 @@ func (b *bucketSummaries) replaceEntry(key ids.FileKey, previous, next entry) {
 			change.FileCount = -1
 		}
 	}
-	b[binary.BigEndian.Uint16(key[:])%BucketCount].addSummary(change)
+	b[getBucketIndex(key)].addSummary(change)
 }
 
 func appendBucketSummaries(buffer []byte, buckets *bucketSummaries) []byte {
