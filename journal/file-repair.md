@@ -28,3 +28,21 @@ Measured with 3 nodes per site in one process, on a machine shared with other bu
 | Wiped node, 100,000 files of 4 KiB, 1,000 live uploads/s | 5.2 s; live p50 32 ms and p99 36 ms (before: 32 and 46) |
 | Healthy site at 15,000 uploads/s | 0 of 136 status polls showed an under-replicated group |
 | Idle, with the pack store and transport | 1.7 to 1.9 ms of CPU per node per second |
+
+## What a returning node lists
+
+A bucket is 1/65,536 of all files. With a hot tier of 3 TB per node at 40 nodes it has 1,500 files, and one missed file made the returning node list and look up all of them.
+The other replicas listed its bucket in turn, since their summaries differed too. After a restart of 40 s at peak traffic, two thirds of the buckets differ.
+
+| Option | Verdict |
+| --- | --- |
+| Finer digests, computed on demand | Saves bytes, but both nodes still scan the bucket |
+| Finer digests, stored | A new index format, and memory that grows with the store |
+| The source lists its log since the node left | Needs a common clock, and covers neither missed deletes nor the listing in the other direction |
+| Each group remembers its last 512 added or removed keys | Chosen |
+
+The two nodes exchange the remembered keys of the differing buckets, about eight per bucket, and compare those buckets' summaries without them. If these are equal, the difference lies in the exchanged keys.
+Otherwise the bucket is listed as before, so the memory of the keys is never needed for correctness, and a restart may lose it. It takes 24 KiB per group that the node holds: 2 MiB at 40 nodes, and 24 MiB at three.
+
+512 keys are five minutes of a group's writes at peak, after which the node is replaced anyway. `TestReturningNodeListsABucketOnlyIfItMissedMoreThanTheRecentChanges` counts no listing for 1 and 512 missed files, and finds one for 513.
+A cleanup round that deletes an hour's files during the outage overflows the memory, but then every bucket differs by about a hundred files. The gain in time was not measured.
