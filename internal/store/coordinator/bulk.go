@@ -19,6 +19,8 @@ const (
 	maxBatchRows        = 32
 	maxBatchSize        = 64 << 10
 	maxUnreadBatchCount = 512
+	// voidsPerRowCost lets a bulk void finish in time although signers hold the window at its minimum; see journal/bulk-void.md.
+	voidsPerRowCost = 4
 	// maxBulkAdmissionWait is how long the first row may wait behind the node's other bulk sends.
 	maxBulkAdmissionWait = time.Second
 )
@@ -40,7 +42,13 @@ type rowBatch struct {
 	size       int
 }
 
-func (b *rowBatch) getCost() int { return len(b.operations) + b.size/bytesPerRowCost }
+func (b *rowBatch) getCost() int {
+	rowCount := len(b.operations)
+	if b.operations[0].Request.Type == envelope.StepType_STEP_TYPE_VOID {
+		rowCount = (rowCount + voidsPerRowCost - 1) / voidsPerRowCost
+	}
+	return rowCount + b.size/bytesPerRowCost
+}
 
 func newRowOperation(key ids.EnvelopeKey, request *envelope.Request, pins pinResult, bulk *storeapi.BulkSend) *shard.Operation {
 	operation := newWriteOperation(key, request, pins, bulk.PeerAttempt)
