@@ -25,10 +25,10 @@ const erasureGracePeriod, erasureDeadline = 3 * time.Second, 18 * time.Second
 // erasureFixture has a voided envelope with markers in its party and its own file. Another envelope shares its document.
 type erasureFixture struct {
 	*scenario.Scenario
-	t          *testing.T
-	envelopeID string
-	markers    [][]byte
-	sharedFile history.File
+	t                 *testing.T
+	envelopeID, email string
+	markers           [][]byte
+	sharedFile        history.File
 }
 
 func runErasureTest(t *testing.T, nodesPerSite int, test func(*testing.T, *erasureFixture)) {
@@ -39,7 +39,7 @@ func runErasureTest(t *testing.T, nodesPerSite int, test func(*testing.T, *erasu
 		request := s.Recorder.NewRequest(client.StepCreate)
 		request.Parties, request.Files, request.IsMultipart = workload.NewParties(2), []history.File{f.sharedFile}, true
 		request.Parties[0].Name, request.Parties[0].Email = name, mailbox+"@example.com"
-		f.envelopeID = s.WaitForSuccess("a", s.NewWrite("", request)).EnvelopeID
+		f.envelopeID, f.email = s.WaitForSuccess("a", s.NewWrite("", request)).EnvelopeID, request.Parties[0].Email
 		s.WaitForSuccess("b", s.NewAction(f.envelopeID, client.StepSign, ownFile))
 		s.WaitForSuccess("a", s.NewAction(f.envelopeID, client.StepVoid))
 		s.WaitForSuccess("a", s.NewCreate(f.sharedFile))

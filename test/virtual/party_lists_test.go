@@ -1,13 +1,17 @@
 package virtual
 
 import (
+	"crypto/subtle"
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/backup"
+	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -69,4 +73,23 @@ func TestPartyListSurvivesTakeoverRebuildAndRestore(t *testing.T) {
 		require.NoError(t, err)
 		requireLists(restored)
 	}, func(options *testcluster.Options) { options.NodesPerSite = 4 })
+}
+
+func TestErasureRemovesTheDigestOfAnAddress(t *testing.T) {
+	runErasureTest(t, 3, func(t *testing.T, f *erasureFixture) {
+		// The keys of list rows contain this value.
+		digest, tenant := envelope.NewEmailTerm(f.email), ids.NewTenant(testcluster.Tenant)
+		subtle.XORBytes(digest[:], digest[:], tenant[:])
+		marker := digest[4:15]
+		f.WaitUntil("the list rows are on disk", func() error {
+			if len(f.findMarkerFiles("a", marker)) == 0 || len(f.findMarkerFiles("b", marker)) == 0 {
+				return errors.New("a site lacks the digest")
+			}
+			return nil
+		})
+		f.markers = append(f.markers, marker)
+		f.purgeEnvelope()
+		f.requireErasureOnceReported()
+		require.Empty(t, listSummaries(t, f.NewClient(), client.ListQuery{PartyEmail: f.email}))
+	})
 }

@@ -135,6 +135,7 @@ func (w *world) checkEqualRows() {
 	}
 	for _, v := range []*view{a, b} {
 		v.checkUsage()
+		v.checkListRows()
 		w.oracle.checkHoldsStored(v)
 		sent, received := v.header.LogTotals, v.site.getPeer().getView().header.MirrorTotals
 		if sent.GetStepCount() != received.GetStepCount() || sent.GetFileCount() != received.GetFileCount() || v.header.PendingPurgeCount != 0 {
