@@ -13,6 +13,9 @@ import (
 // backfillPageSize is the number of envelopes that one command of the backfill covers.
 const backfillPageSize = 256
 
+// backlogAge is the time for which an envelope must have been due to count as backlog.
+const backlogAge = 3 * pollInterval
+
 // getDueTime returns the latest end of an envelope that is due.
 func (s *session) getDueTime() (timeUnixMicro int64) {
 	return s.options.GetTime().Add(-s.archive.ArchiveAfter).UnixMicro()
@@ -99,7 +102,9 @@ func (s *session) archiveDueEnvelopes(ctx context.Context) error {
 				locate = (*session).archiveNewEnvelope
 			}
 		})
-		_, err = s.locateEnvelopes(ctx, getEnvelopeKeys(page), locate, func(results locateResults, change *shard.ArchiveChange) {
+		batch := *s
+		batch.isThrottled = page[0].TimeUnixMicro < s.getDueTime()-backlogAge.Microseconds()
+		_, err = batch.locateEnvelopes(ctx, getEnvelopeKeys(page), locate, func(results locateResults, change *shard.ArchiveChange) {
 			for _, row := range page {
 				switch result := results[ids.EnvelopeKey(row.EnvelopeKey)]; {
 				case result.err != nil:

@@ -13,8 +13,12 @@ import (
 	"serafin.example/store/internal/archive/bundle"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/records/shard"
 )
+
+// bundleByteCost is the number of pulled bytes as which the throttle counts an archived byte, which is read, hashed three times and sent.
+const bundleByteCost = 4
 
 // locateFunc returns the envelope's new locator, or nil if it keeps the one that it has.
 type locateFunc func(*session, context.Context, *shard.ArchiveEnvelope) (*shard.Locator, error)
@@ -85,7 +89,8 @@ func (s *session) runLocateFunc(ctx context.Context, pending []*locateResult, lo
 		return nil, err
 	}
 	locators := make([]*shard.Locator, len(pending))
-	failures := s.runForEach(ctx, len(pending), func(ctx context.Context, index int) (err error) {
+	admit := func(index int) error { return s.waitForThrottle(ctx, pending[index].source) }
+	failures := s.runAdmitted(ctx, len(pending), admit, func(ctx context.Context, index int) (err error) {
 		locators[index], err = locate(s, ctx, pending[index].source)
 		return err
 	})
@@ -104,14 +109,33 @@ func (s *session) runLocateFunc(ctx context.Context, pending []*locateResult, lo
 	return changes, s.checkIdentity(ctx)
 }
 
+// waitForThrottle charges the longest file, of which the others are normally prefixes.
+func (s *session) waitForThrottle(ctx context.Context, source *shard.ArchiveEnvelope) error {
+	if !s.isThrottled {
+		return nil
+	}
+	size := int64(pacing.BytesPerFileCost)
+	for _, file := range source.Files {
+		size = max(size, file.Size)
+	}
+	return s.options.Budget.WaitForBytes(ctx, int(size)*bundleByteCost)
+}
+
 // runForEach calls work concurrently for each index below count, with a context that ends after stallTimeout without progress.
 func (s *session) runForEach(ctx context.Context, count int, work func(ctx context.Context, index int) error) []error {
+	return s.runAdmitted(ctx, count, func(int) error { return nil }, work)
+}
+
+// runAdmitted is runForEach with a wait before each call, which does not count toward stallTimeout.
+func (s *session) runAdmitted(ctx context.Context, count int, admit func(index int) error, work func(ctx context.Context, index int) error) []error {
 	failures := make([]error, count)
 	var group errgroup.Group
 	group.SetLimit(batchConcurrency)
 	for index := range count {
 		group.Go(func() error {
-			failures[index] = s.runInSlot(ctx, func(ctx context.Context) error { return work(ctx, index) })
+			if failures[index] = admit(index); failures[index] == nil {
+				failures[index] = s.runInSlot(ctx, func(ctx context.Context) error { return work(ctx, index) })
+			}
 			return nil
 		})
 	}

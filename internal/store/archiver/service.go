@@ -99,6 +99,8 @@ type session struct {
 	*Service
 	shard   ids.Shard
 	archive *sitearchive.Archive
+	// isThrottled makes each envelope wait for the throttle of a catch-up, which yields to requests.
+	isThrottled bool
 }
 
 // New registers the handlers. Nothing runs in the background before Start.
@@ -166,7 +168,7 @@ func (s *Service) openSession(id ids.Shard) (*session, error) {
 	if archive == nil && err == nil {
 		err = errNoArchive
 	}
-	return &session{s, id, archive}, err
+	return &session{Service: s, shard: id, archive: archive}, err
 }
 
 func (s *Service) startTasks() {
