@@ -48,5 +48,18 @@ Weight 1 is in use. We expected the pauses of weight 2 to protect the p99, but t
 The target of 1.1 times the p99 holds while envelopes are archived as they end (1.01 to 1.05), and is missed during a backlog. The machine also ran both MinIO servers,
 so the run cannot say how much of that is theirs. The first runs, on one disk, measured the writeback of the 25 GB that had just been written.
 
+### A backlog yields to requests
+
+A weight only adds pauses between batches. Inside one, 16 nodes built eight bundles each at once, and saturated the machine. Envelopes that have been due for over 3 s now each wait for the
+throttle of the catch-up, which follows the machine's CPU use and the latency of live calls. An archived byte counts as four pulled ones; with one, the throttle's floor on 32 cores would be above the saturating rate (calculated).
+Younger envelopes do not wait, because the throttle takes its baseline latency from the times at which nothing uses it.
+
+| 2 x 8 nodes, 3,000 envelopes, 6 s of load | p99 during the backlog, over p99 before it | p50, ms (39 before) | Envelopes/s per site during that load |
+| --- | --- | --- | --- |
+| Weight 1 alone | 2.55, 1.23, 1.16 | 72, 56, 63 | 293, 455, 468 |
+| With the throttle | 1.03, 1.04, 1.05 | 43, 43, 43 | 251, 297, 282 |
+
+The two targets, 500 envelopes/s and 1.1 times the p99, do not both hold on one machine that also runs both object stores. The signers come first.
+
 The first version listed an envelope's prefix before each write, in case a bundle had survived. It now does so only if the shard owes files, the envelope had a locator, or the
 direct attempt has failed. That gain was not measured by itself.
