@@ -31,6 +31,21 @@ gets 503 `outcome_unknown` once before its 409.
 - A backup's hash chain does not vouch for the member, so the check accepts a stored value of any length.
 - `serafin sign ENVELOPE ADDRESS` sends `expected_version`, and treated each `version_conflict` as a sign of a newer version, for which it waited. A conflict of `replaces` has none. It now reads the record again, and stops if the version is unchanged.
 
+## Time
+
+`BenchmarkReplaces` in `test/timing`, on 32 vCPUs with 2 x 3 nodes and a 30 ms round trip, at 6abe421. Each figure is the median of three actions in ms, for three runs; the host withheld the most CPU time in the first.
+
+| Action | Files in the envelope | HTTP | Go client | CLI |
+| --- | --- | --- | --- | --- |
+| `sign` | 1 | 41, 37, 37 | 36, 36, 37 | 65, 65, 62 |
+| `sign` with `replaces` | 1 | 42, 37, 37 | 36, 36, 38 | 68, 65, 65 |
+| `sign` | 498 | 49, 41, 40 | 43, 41, 41 | 76, 75, 70 |
+| `sign` with `replaces` | 498 | 43, 44, 44 | 52, 47, 42 | 82, 77, 72 |
+| `void` in `awaiting_seal` | 1 | 35, 35, 35 | 35, 35, 35 | 62, 62, 66 |
+| `void` in `awaiting_seal` | 498 | 34, 35, 34 | 34, 35, 34 | 59, 68, 69 |
+
+So computing the versions for each check costs about 3 ms at the limit of files, and nothing measurable for a usual envelope.
+
 ## A limit
 
 The precondition prevents lost signatures, not repeated work. If n signers all sign at once, one wins each round, so they need up to n(n+1)/2 attempts.
