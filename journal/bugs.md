@@ -7,6 +7,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
+| RC2 | open | | [An archive kept a purged import](independent-check-of-release-0.3.md#findings) |
 | OV1 | open | | [minimum-window](minimum-window.md) |
 | SN1 | open | | [Waits of over 1 s before the verdict on a slow node](hedges.md#not-solved) |
 | Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope` | [power-cuts](power-cuts.md) |
@@ -28,6 +29,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TK1 | open | `TestChangeOfPermissionsIsNoRestore` | [chmod-looks-like-restore](bugs/chmod-looks-like-restore.md) |
 | TW3 | open | `TestRowIsAcceptedInACutThatDropsTheDenialReply` | [cut-drops-denial-reply](bugs/cut-drops-denial-reply.md) |
 | TW2 | open | `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
+| RC1 | fixed | `TestBackupHasChangesBetweenScansOfBothSites` | [A backup lacked signatures](independent-check-of-release-0.3.md#findings) |
 | Z1 | fixed | `TestUpgradeSeparatesReplicasThatShareAHost`, `TestNewAndRebalancedGroupsUseDistinctHosts`, `TestOnlyDecommissionGivesAHostAMajority`, `TestOnlyTheHostOfANewNodeIsChecked` | [replicas-share-a-host](bugs/replicas-share-a-host.md) |
 | Z2 | fixed | `TestNoCommandReportsAWriteThatReachedNoNode`, `TestRedirectThatKeepsTheMethodIsFollowed`, `TestOnlyAnAnswerOfTheAPIConfirmsAWrite` | [unconfirmed-commands](bugs/unconfirmed-commands.md) |
 | Z4 | fixed | `TestEmptyDocumentIsRefusedUnlessItWasAcceptedBefore` | [empty-document](bugs/empty-document.md) |
