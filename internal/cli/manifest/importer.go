@@ -16,10 +16,12 @@ const (
 	// maxInlineSize is the size of a line's files up to which they travel in its request. Larger ones are uploaded
 	// concurrently before it, so that a failed attempt repeats one file.
 	maxInlineSize = 4 << 20
-	// maxUploadSize bounds the bytes of all requests in progress. A larger file is sent alone.
-	maxUploadSize = 64 << 20
+	// maxUploadSize bounds the bytes of all requests in progress. More would only queue in front of signers (journal/import.md).
+	maxUploadSize = 8 << 20
+	// maxRequestCharge is what a larger request counts, because it is streamed.
+	maxRequestCharge = 2 << 20
 	// maxUploadsPerLine bounds the concurrent uploads of one line.
-	maxUploadsPerLine = 8
+	maxUploadsPerLine = 32
 )
 
 // Store is the part of *client.Client that an import needs.
@@ -96,7 +98,7 @@ func (i *lineImporter) uploadFiles(ctx context.Context, files []client.File) (re
 }
 
 func (i *lineImporter) runUpload(ctx context.Context, size int64, upload func() error) error {
-	if size = min(size, maxUploadSize); size > 0 {
+	if size = min(size, maxRequestCharge); size > 0 {
 		if err := i.uploadBudget.Acquire(ctx, size); err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ import (
 
 const (
 	// DefaultConcurrency hides the round trip between the sites.
-	DefaultConcurrency = 64
+	DefaultConcurrency = 256
 	// MaxConcurrency leaves most of a node's requests to signers.
 	MaxConcurrency = 1024
 	// maxPendingCount bounds the lines whose results wait for that of an earlier line.
@@ -24,8 +24,8 @@ const (
 	recentIdentityCount = 1 << 15
 	// maxOpenFileCount bounds the documents of all lines in progress.
 	maxOpenFileCount = 2048
-	// minUnfinishedLimit is the least number of unfinished lines that ends a run. A few must not block the lines behind them.
-	minUnfinishedLimit = 4
+	// maxUnfinishedCount unfinished lines end a run. Fewer must not block the lines behind them.
+	maxUnfinishedCount = 8
 )
 
 // Options configures ImportManifest.
@@ -179,7 +179,7 @@ func (d *dispatcher) observeFailure(ctx context.Context, result *Result) {
 	if result.Outcome != Unfinished || ctx.Err() != nil {
 		return
 	}
-	if d.unfinishedCount++; result.affectsAllLines() || d.unfinishedCount >= max(d.importer.Concurrency, minUnfinishedLimit) {
+	if d.unfinishedCount++; result.affectsAllLines() || d.unfinishedCount >= maxUnfinishedCount {
 		d.stopReason = fmt.Errorf("line %d: %w", result.LineNumber, result.failure)
 		d.cancel()
 	}
