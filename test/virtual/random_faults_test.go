@@ -29,6 +29,12 @@ func TestRandomFaultSchedules(t *testing.T) { runRandomFaultSchedules(t, "1-4", 
 
 func TestHoldsRacePurgesUnderRandomFaults(t *testing.T) { runRandomFaultSchedules(t, "4-5", true) }
 
+func TestImportsStayUniqueUnderRandomFaults(t *testing.T) {
+	runForEachSeed(t, "6-7", func(t *testing.T, s *scenario.Scenario, seed uint64) {
+		runWorkloadRounds(t, s, workload.Options{Seed: seed, PlacesHolds: true, ImportsEnvelopes: true}, s.WaitUntilWitnessGrants)
+	}, func(*testcluster.Options) {})
+}
+
 func runRandomFaultSchedules(t *testing.T, defaultSeeds string, placesHolds bool) {
 	runForEachSeed(t, defaultSeeds, func(t *testing.T, s *scenario.Scenario, seed uint64) {
 		runFaultRounds(t, s, seed, placesHolds, s.WaitUntilWitnessGrants)
@@ -36,10 +42,13 @@ func runRandomFaultSchedules(t *testing.T, defaultSeeds string, placesHolds bool
 }
 
 func runFaultRounds(t *testing.T, s *scenario.Scenario, seed uint64, placesHolds bool, waitForWitness func()) {
-	require.NoError(t, trial.RunVirtual(t.Context(), s.Recorder, s.Injector, roundCount, waitForWitness, trial.Options{
-		Workload:        workload.Options{Rate: tasksPerSecond, Seed: seed, IsExtended: true, ReusesBulkKeys: true, PlacesHolds: placesHolds, CostDivisor: costDivisor},
-		RecoveryTimeout: recoveryTimeout,
-	}))
+	runWorkloadRounds(t, s, workload.Options{Seed: seed, PlacesHolds: placesHolds}, waitForWitness)
+}
+
+// runWorkloadRounds completes options with the settings that all schedules share.
+func runWorkloadRounds(t *testing.T, s *scenario.Scenario, options workload.Options, waitForWitness func()) {
+	options.Rate, options.IsExtended, options.ReusesBulkKeys, options.CostDivisor = tasksPerSecond, true, true, costDivisor
+	require.NoError(t, trial.RunVirtual(t.Context(), s.Recorder, s.Injector, roundCount, waitForWitness, trial.Options{Workload: options, RecoveryTimeout: recoveryTimeout}))
 	s.CheckHistory()
 	requireNoLossReport(t, s)
 }

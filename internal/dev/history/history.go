@@ -43,7 +43,7 @@ type History struct {
 // Kind is the type of an operation.
 type Kind string
 
-// The kinds of operation. Each row of a bulk send is a Create.
+// The kinds of operation. Each row of a bulk send, and each import, is a Create.
 const (
 	Create   Kind = "create"
 	Action   Kind = "action"
@@ -150,6 +150,8 @@ type Request struct {
 	IncludesRecord bool `json:",omitzero"`
 	// Replaces, unless zero, is the precondition of the first of Files.
 	Replaces client.Hash `json:",omitzero"`
+	// ImportStatus is the original status of an import.
+	ImportStatus client.EnvelopeStatus `json:",omitzero"`
 	// Email is the new address of a reassignment.
 	Email string `json:",omitzero"`
 }

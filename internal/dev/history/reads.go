@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -71,7 +72,7 @@ func (r *Recorder) verifyRecord(body []byte, envelopeID string) (*Result, error)
 		return nil, err
 	}
 	if _, isVerified := r.verifiedDigests.Load(digest); !isVerified {
-		if err := record.Verify(r.sealKeys); err != nil {
+		if err := cmp.Or(record.Verify(r.sealKeys), verifyImport(record)); err != nil {
 			return nil, err
 		}
 		r.addSteps(record.Steps)
@@ -79,7 +80,7 @@ func (r *Recorder) verifyRecord(body []byte, envelopeID string) (*Result, error)
 	}
 	return &Result{
 		Version: record.Version, Status: record.Status, StepHash: record.Steps[len(record.Steps)-1].Hash,
-		HomeSite: record.HomeSite, Seal: record.Seal, Digest: digest,
+		HomeSite: record.HomeSite, Seal: cmp.Or(record.Seal, record.ImportSeal), Digest: digest,
 	}, nil
 }
 

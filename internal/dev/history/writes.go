@@ -17,7 +17,7 @@ import (
 
 const envelopeTitle = "History check"
 
-// SendWrite makes one attempt of a create, for which envelopeID is empty, or of an action.
+// SendWrite makes one attempt of a create or an import, for which envelopeID is empty, or of an action.
 func (r *Recorder) SendWrite(ctx context.Context, target Target, envelopeID string, request *Request) *Operation {
 	operation := &Operation{Kind: Action, Target: target, EnvelopeID: envelopeID, Request: request}
 	r.addSentRequests(target.Tenant, request)
@@ -32,6 +32,9 @@ func (r *Recorder) SendWrite(ctx context.Context, target Target, envelopeID stri
 			Title: envelopeTitle, Parties: request.Parties, Documents: request.listFiles(), Metadata: request.getMetadata(),
 			ExternalID: request.ID, ExpiresAt: request.ExpiresAt, SealMode: request.SealMode,
 		}
+	}
+	if request.Type == client.StepImport {
+		operation.Kind, path, payload = Create, "/v1/imports", request.buildImportPayload()
 	}
 	post := request.encodePost(path, payload)
 	endAttempt := r.startCreateAttempt(operation, request, post)

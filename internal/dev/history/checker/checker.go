@@ -43,6 +43,7 @@ var checks = []check{
 	{name: "refusals_not_applied", run: checkRefusalsNotApplied},
 	{name: "idempotency", run: checkIdempotency},
 	{name: "one_envelope_per_key", run: checkOneEnvelopePerKey, needsFaults: true},
+	{name: "one_envelope_per_import", run: checkOneEnvelopePerImport, needsFaults: true},
 	{name: "purge", run: checkPurge},
 	{name: "holds", run: checkHolds},
 	{name: "bulk_void", run: checkBulkVoids},

@@ -22,6 +22,7 @@ var legalHistories = []historyCase{
 	}},
 	{"purge after unanswered releases", releaseHoldsAndPurge},
 	{"list between a release and its condition", listHoldsAfterCondition},
+	{"refusal of an import in a cut", refuseImportInCut},
 	{"whole life of an envelope", func(b *builder, create *operation) {
 		b.rejectAction(b.newRequest(client.StepSign, "p2"), client.CodeInvalidTransition)
 		setError(b.purgeEnvelope(), client.CodeInvalidTransition)

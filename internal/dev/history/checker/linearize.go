@@ -131,7 +131,7 @@ func (x *index) mayBeTerminal(e *envelope, o *operation) bool {
 	if e.isComplete {
 		return history.IsTerminal(e.states[len(e.steps)].status) && x.getStepStart(e, len(e.steps)) <= o.End
 	}
-	return e.mayExpire() || slices.ContainsFunc(e.operations, isRevokedCreateWithExpiry) || slices.ContainsFunc(e.operations, func(action *operation) bool {
+	return e.mayExpire() || slices.ContainsFunc(e.operations, (*operation).IsImport) || slices.ContainsFunc(e.operations, isRevokedCreateWithExpiry) || slices.ContainsFunc(e.operations, func(action *operation) bool {
 		isPossiblyLast := action.Kind == history.Action && action.Request.Type != client.StepView && (action.Result == nil || history.IsTerminal(action.Result.Status))
 		return isPossiblyLast && action.MayHaveApplied() && action.Start <= o.End
 	})

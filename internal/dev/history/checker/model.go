@@ -29,6 +29,8 @@ func replaySteps(create *history.Request, steps []history.Step) []state {
 		}
 		next := state{parties: parties, steps: steps[:position+1], status: statusesByLastStep[step.Type]}
 		switch {
+		case step.Type == client.StepImport:
+			next.status = create.ImportStatus
 		case next.status != "":
 		case slices.ContainsFunc(parties, next.isUnfinished):
 			next.status = client.StatusSent

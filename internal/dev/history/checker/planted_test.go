@@ -10,6 +10,7 @@ import (
 
 // plantedBugs holds, for each check, histories that it must refuse.
 var plantedBugs = map[string][]historyCase{
+	"one_envelope_per_import": plantedImportBugs,
 	"valid_answers": {
 		{"broken hash chain", func(b *builder, _ *operation) { b.readEnvelope("a").Defect = "step 1 has another hash" }},
 		{"status 500", func(b *builder, _ *operation) { setError(b.readEnvelope("a"), "").Status = 500 }},

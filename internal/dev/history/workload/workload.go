@@ -32,6 +32,8 @@ type Options struct {
 	ReusesBulkKeys bool
 	// PlacesHolds adds legal holds that race with purges: on envelopes, and with the operator's token on whole tenants.
 	PlacesHolds bool
+	// ImportsEnvelopes adds imports, some of which go to both sites.
+	ImportsEnvelopes bool
 	// CostDivisor, if positive, divides the rows of large bulk sends, and the frequencies of medium files and status reads.
 	CostDivisor int
 }
@@ -100,6 +102,9 @@ func Run(ctx context.Context, recorder *history.Recorder, options Options) {
 	}
 	if options.ReusesBulkKeys {
 		weightedTasks = append(weightedTasks, (*task).reuseBulkKey)
+	}
+	if options.ImportsEnvelopes {
+		weightedTasks = append(weightedTasks, expandWeights(importTaskMix)...)
 	}
 	if options.PlacesHolds {
 		weightedTasks = append(weightedTasks, expandWeights(holdTaskMix)...)

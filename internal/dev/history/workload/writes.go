@@ -89,6 +89,9 @@ func (t *task) sendCreate(tenant, site string, request *history.Request) *envelo
 		return nil
 	}
 	created := t.pool.addEnvelope(operation)
+	if operation.IsImport() {
+		t.pool.updateEnvelope(created, operation)
+	}
 	t.checkFreshness(created, operation)
 	if t.drawChance(20) {
 		appendItem(t.pool, &t.pool.files, tenantFile{tenant, request.Files[0]})
