@@ -3,6 +3,7 @@ package envelope
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -88,6 +89,9 @@ func (r *Request) validateImport() *problem.Error {
 		return problem.Permanentf(problem.InvalidRequest, "source is %.80q; expected the name of the original system, in 1 to %d characters", original.Source, MaxSourceLength)
 	case r.ExternalId == "":
 		return problem.Permanentf(problem.InvalidRequest, "external_id is required; expected the envelope's id in the original system")
+	case strings.TrimSpace(original.Source) != original.Source || strings.TrimSpace(r.ExternalId) != r.ExternalId:
+		// A padded copy of an imported line would become a second envelope.
+		return problem.Permanentf(problem.InvalidRequest, "source %.80q or external_id %.80q starts or ends with white space", original.Source, r.ExternalId)
 	case !original.Status.IsTerminal():
 		return problem.Permanentf(problem.InvalidRequest, "status is required; expected completed, declined, voided or expired")
 	case original.CreatedAtUnixMicro == 0:

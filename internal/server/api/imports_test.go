@@ -26,6 +26,7 @@ func TestInvalidImportNamesItsMember(t *testing.T) {
 		{`"source":"OldSign",`, ``, `source is ""`},
 		{`OldSign`, strings.Repeat("x", 256), `1 to 255 characters`},
 		{`"external_id":"4711",`, ``, `external_id is required`},
+		{`4711`, `4711 `, `external_id "4711 " starts or ends with white space`},
 		{`"status":"declined",`, ``, `status is required`},
 		{`"declined"`, `"sent"`, `status is "sent"`},
 		{`"declined"`, `"awaiting_seal"`, `only a finished envelope`},
