@@ -21,7 +21,7 @@ var (
 	b1 = ids.NewNodeID(ids.SiteB, 1)
 )
 
-func createCluster(t *testing.T) string {
+func createCluster(t testing.TB) string {
 	machines, err := provision.ParseMachines(strings.NewReader(`
 		a a1.example rack=r1
 		a a2.example rack=r2 remote-host=a2.nat.example
