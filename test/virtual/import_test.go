@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -169,6 +170,18 @@ func TestImportSurvivesArchivingAndRestore(t *testing.T) {
 		}
 		require.Len(t, listSummaries(t, api, client.ListQuery{CreatedBefore: importCreateTime.Add(time.Second)}), len(requests))
 	}, withArchiveAfter(0))
+}
+
+func TestPurgedImportIsErased(t *testing.T) {
+	runErasureTest(t, 3, func(t *testing.T, f *erasureFixture) {
+		request, content := newImportRequest(rand.Text(), client.StatusCompleted), newRandomContent(scenario.SmallFileSize)
+		request.Source, request.Documents = rand.Text(), []client.File{client.NewFile("lease.pdf", content)}
+		f.envelopeID = importEnvelope(t, f.NewClient(), request).EnvelopeID
+		f.markers = [][]byte{[]byte(request.Source[4:20]), []byte(request.ExternalID[4:20]), content[:32]}
+		require.NotEmpty(t, f.findMarkerFiles("b", f.markers[0]))
+		f.purgeEnvelope()
+		f.requireErasureOnceReported()
+	})
 }
 
 // manifestFixture is a manifest with one file per line.
