@@ -77,7 +77,7 @@ With --cluster, run the workload on that cluster and inject no faults. Faults fr
 	set.BoolVar(&flags.trial.FloodsNodes, "flood-nodes", true, "include random floods of one tenant's feed reads, lists, downloads or uploads at a node")
 	set.BoolVar(&flags.trial.Workload.ReusesBulkKeys, "reuse-bulk-keys", true, "include bulk sends that reuse a key for other rows")
 	set.BoolVar(&flags.trial.Workload.PlacesHolds, "holds", true, "include legal holds on envelopes and tenants, which race with purges")
-	set.BoolVar(&flags.trial.Workload.ImportsEnvelopes, "imports", true, "include imports, some of which go to both sites")
+	set.BoolVar(&flags.trial.Workload.ImportsEnvelopes, "imports", true, "include imports, some of which go to both sites; with --storage only if set")
 	set.IntVar(&flags.trial.OverloadedLinkMbit, "overload-link-mbit", 0, "cap the link at this many Mbit/s, and include random episodes in which one tenant offers twice that")
 	set.StringVar(&flags.trial.Executable, "server", "", "serafin program that runs the temporary cluster (default this program)")
 	set.BoolVar(&flags.enforcesTiming, "enforce-timing", false, "count a missed time limit as a violation; needs a machine with idle cores")
@@ -127,7 +127,7 @@ func runCheck(command *cobra.Command, flags checkFlags) error {
 		flags.trial.OptionalFaults, flags.trial.Workload.ReusesBulkKeys = injector.OptionalFaults{}, false
 	}
 	flags.trial.Workload.PlacesHolds = flags.trial.Workload.PlacesHolds && flags.clusterPath == ""
-	flags.trial.Workload.ImportsEnvelopes = flags.trial.Workload.ImportsEnvelopes && flags.clusterPath == ""
+	flags.trial.Workload.ImportsEnvelopes = flags.trial.Workload.ImportsEnvelopes && flags.clusterPath == "" && (!flags.sweepsStorage || command.Flags().Changed("imports"))
 	if !command.Flags().Changed("seed") {
 		flags.trial.Workload.Seed = uint64(rand.Uint32())
 	}
