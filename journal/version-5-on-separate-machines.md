@@ -98,3 +98,31 @@ and each node has four times the peers and a quarter of the traffic to each.
 3. How long do clients wait when a site with 3 million open envelopes dies, and how fast does a returning site catch up?
 
 One scripted run answers all three. A rehearsal on 2 x 10 machines sets its schedule, and also measures the [warm connections](cold-connections.md) alone and an MTU of 1,500.
+
+## The rehearsal
+
+2 x 10 machines at 750 actions/s, in this order, after a discarded first run. The hosts were busier than before: in every run some machine lost 1.8 to 2.2 of its 4 vCPUs, and in the last one 11 of 20 lost over one.
+
+| Program | Latency | Gate in the slowest 1%, ms |
+| --- | --- | --- |
+| Cold connections to spare partners | 91 / 245, 121 / 406, 98 / 261 | 49, 45, 60 |
+| Warm connections | 94 / 222, 118 / 351, 153 / 356 | 18, 32, 48 |
+| Relay, all generators | 85 / 281 | |
+| Release 0.2 | 120 / 805 | |
+
+The gate's share fell in each pair. The p99 shows no gain, because it follows the steal time.
+
+**Not built: a verdict by steal time.** One machine had the longest stage in up to 46% of the slowest 1%, and mostly passed its probes. But the stolen vCPUs of one machine were 1.0, 1.8, 2.0 and 0.5 in four runs within four minutes,
+and those of another 2.1, 1.0, 1.2 and 2.1. A verdict would have to follow that, and to leave half of a site in service that is nearly as slow. Runs that differ by 60% cannot show whether it gains 20%.
+
+**The wait of 1 s is in the request's body.** Three of eight runs had one such action, all from the same one of four generators. In the one whose histogram I read, the node spent 948 of 1,009 ms in the stage `body`, which the log of slow requests omits.
+The other two have the same excess in that stage. So the node waited for the client's bytes.
+
+At an MTU of 1,500 the tunnels cost more, so 2 x 7 machines got 300 actions/s. Some machine lost 1.3 to 2.1 vCPUs in each run, and up to three were degraded in one. No action failed, and no answer was wrong.
+
+| Program | Latency |
+| --- | --- |
+| Warm connections, after a short first run with 99 / 230 | 134 / 607, 121 / 361 |
+| Cold connections | 105 / 369 |
+| Release 0.2 | 110 / 486 |
+| Relay, all generators | 72 / 579 |
