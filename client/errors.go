@@ -119,6 +119,9 @@ func (e *WriteError) Error() string {
 	if e.IsOutcomeUnknown {
 		return fmt.Sprintf("write with idempotency key %q has an unknown outcome: %v", e.IdempotencyKey, e.Err)
 	}
+	if e.IdempotencyKey == "" {
+		return e.Err.Error()
+	}
 	return fmt.Sprintf("write with idempotency key %q: %v", e.IdempotencyKey, e.Err)
 }
 

@@ -18,6 +18,7 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/backup"
 	"serafin.example/store/internal/cli/manifest"
+	"serafin.example/store/internal/domain/archiveapi"
 	"serafin.example/store/internal/store/auditlog"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -169,6 +170,31 @@ func TestImportSurvivesArchivingAndRestore(t *testing.T) {
 			require.Equal(t, f.envelopeIDs[index], importEnvelope(t, api, request).EnvelopeID)
 		}
 		require.Len(t, listSummaries(t, api, client.ListQuery{CreatedBefore: importCreateTime.Add(time.Second)}), len(requests))
+	}, withArchiveAfter(0))
+}
+
+// No purge would ever erase the bundle of the voided attempt, which has another envelope id.
+func TestVoidedImportLeavesNoBundle(t *testing.T) {
+	runArchiverTest(t, func(t *testing.T, f *archiverFixture) {
+		request := newImportRequest("voided", client.StatusCompleted)
+		f.waitUntilArchived("a", "b")
+		_, err := f.NewSiteClient("a").UploadFile(t.Context(), request.Documents[0])
+		require.NoError(t, err)
+		request.Documents[0] = request.Documents[0].GetReference()
+		// These give every shard of site a a lease, under which it appends the next import although it is cut off.
+		manifestImport := newManifestFixture(t, 60)
+		manifestImport.requireCompleteImport(f.NewSiteClient("a"), nil)
+		f.InjectFaults("cut a b", "cut a witness")
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+		defer cancel()
+		_, err = f.NewSiteClient("a").ImportEnvelope(ctx, request)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		importEnvelope(t, f.NewSiteClient("b"), request)
+		f.InjectFaults("heal")
+		f.WaitUntilHealthy()
+		require.Len(t, listSummaries(t, f.NewSiteClient("a"), client.ListQuery{ExternalID: request.ExternalID}), 1)
+		require.Zero(t, f.auditArchive("a", false).UnknownCount)
+		f.waitForArchive("a", "has the envelope of site b", func(status *archiveapi.Status) bool { return int(status.EnvelopeCount) == len(manifestImport.lines)+1 })
 	}, withArchiveAfter(0))
 }
 

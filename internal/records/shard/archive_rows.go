@@ -107,6 +107,8 @@ type ArchiveEnvelope struct {
 	Locator *Locator
 	// IsTerminal is false for an open, unknown or purged envelope.
 	IsTerminal bool
+	// IsCreateTentative means that the envelope may still be voided as a whole. No purge would then erase its bundle.
+	IsCreateTentative bool
 	// These three describe the last step.
 	Version       uint32
 	StepHash      ids.Hash
@@ -124,6 +126,7 @@ func ReadArchiveEnvelope(storage Reader, key ids.EnvelopeKey) *ArchiveEnvelope {
 	if !source.exists() || source.isPurged {
 		return result
 	}
+	result.IsCreateTentative = !ReadHeader(storage).Protocol.WasFinal(source.getBirth(), source.steps[0].location)
 	result.Version, result.StepHash, result.TimeUnixMicro = source.getVersion(), source.getLastStep().hash, source.state.GetLastTime()
 	files := getStepFiles(key, source.steps)
 	storage.Scan(makeBranchKey(key, 0, nil), makeBranchKey(key, math.MaxUint32, nil), func(_, value []byte) bool {

@@ -109,6 +109,8 @@ func (s *session) archiveDueEnvelopes(ctx context.Context) error {
 				switch result := results[ids.EnvelopeKey(row.EnvelopeKey)]; {
 				case result.err != nil:
 					firstFailure = cmp.Or(firstFailure, result.err)
+				case result.source.IsCreateTentative && result.source.Locator == nil:
+					// The row stays until the create is final or voided.
 				case s.needsBundle(result.source):
 					// The envelope ends with a later step than the row's.
 					change.SettledDueRows, change.AddedDueRows = append(change.SettledDueRows, row), append(change.AddedDueRows, s.newDueRow(result.source))

@@ -146,10 +146,14 @@ func (s *session) adoptBundle(ctx context.Context, source *shard.ArchiveEnvelope
 	return locator, nil
 }
 
+// writeBundle returns nil and no error if the envelope has no files, or must not get its first bundle yet.
 func (s *session) writeBundle(ctx context.Context, key ids.EnvelopeKey, found []foundBundle, mayOmitLostFiles bool) (*shard.Locator, error) {
 	var source *shard.ArchiveEnvelope
 	if err := s.readShard(ctx, func(rows shard.Reader) { source = shard.ReadArchiveEnvelope(rows, key) }); err != nil || len(source.Files) == 0 {
 		return nil, err
+	}
+	if source.IsCreateTentative && source.Locator == nil && len(found) == 0 {
+		return nil, nil
 	}
 	built, err := s.buildBundle(ctx, source, found, mayOmitLostFiles)
 	if err != nil {
