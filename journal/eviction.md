@@ -28,9 +28,27 @@ before the archive) and the peer's twice, at up to three round trips each. Two c
 - If the search for existence rules out a hot copy at both sites, the promotion starts at once, and the pin's query runs beside it.
 - A promotion reads the archive first, and the hot tier only after a miss. That order is also the right one: another node's promotion and a purge move a file from the archive to the hot tier.
 
-Counting each stage as progress for the request's timeout was rejected, since it only hides the wait.
+Counting each stage as progress for the request's timeout was rejected, since it only hides the wait. The test then passed 104 of 104 runs. In 120 more, the slowest successful create took 3.0 s, and the slowest bulk send 3.4 s.
+
+Those runs showed another fault. A create whose file was purged meanwhile got the 503 of a lost file, because it relied on a lookup of references from before the purge.
+With an archive, that lookup is now repeated after the miss, and the answer is 422. With such round trips that create can still time out first.
 
 ## A false finding
 
 The random schedules with eviction reported repeated feed events. The test had audited the feed twice, and each audit resumes the workload's last cursor under the same chain id.
 The checker thus saw one chain that jumped back. The test now audits the feed once, as the schedules without eviction do.
+
+## The default
+
+Eviction is on once an archive is attached. The condition was that nine kinds of fault test pass, and that an [independent check](independent-check-of-custody-and-archive.md) fails to lose a file.
+
+| Faults | Tests |
+| --- | --- |
+| 1. Random schedules | `TestRandomFaultsWithEviction`; any scenario with `SERAFIN_TEST_ARCHIVE=1` |
+| 2. Power losses, and two leaders | `TestPowerLossInEachPhaseOfTheArchiveLosesNoFile`, `TestLateWriteOfADeposedLeaderChangesNothing` |
+| 3. A failed archive, and damaged bundles | `TestFailedArchiveDelaysNoStepAndReportsNoLoss`, `TestFullArchiveKeepsFilesHot`, `TestDamagedBundlesAreNeitherServedNorReliedOn` |
+| 4. Races | `TestReferencesBulkSendsAndPurgesRaceEviction` |
+| 5, 6. Reseeding, a wiped site, and a declaration | `test/virtual/archiver_rebuild_test.go` |
+| 7. Merges, forks and repeats | `test/recovery/evicted_merge_test.go` |
+| 8. Unequal archives | `TestUnequalArchivesCauseNoCycleOfFetchingAndEvicting` |
+| 9. A flood without a leader | `TestFloodOfDownloadsWithoutALeaderGetsNoWrong404` |

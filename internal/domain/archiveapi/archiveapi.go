@@ -16,9 +16,8 @@ const (
 // The settings of a first attachment.
 const (
 	DefaultArchiveAfter = 7 * 24 * time.Hour
-	// IsEvictionDefault frees the hot tier of archived files. It stays off until an independent check has tried to lose a
-	// file; see journal/eviction.md.
-	IsEvictionDefault = false
+	// IsEvictionDefault frees the hot tier of archived files. See journal/eviction.md.
+	IsEvictionDefault = true
 )
 
 // AttachRequest is the body for AttachPath. An omitted member keeps its value.
