@@ -49,6 +49,20 @@ While the recovery was being written, the sweep and the random mode found these 
 - It forgot `expires_at` with a revoked create receipt. In seed 2108027 such an envelope survived three damaged disks, had expired, and was purged before any read
   returned it, which was reported as the purge of an open envelope. The history cache and the merge were wrong suspects: the feed had delivered the expiry 6 s before the purge.
 
+## An id on a disk is not always the step
+
+Seed 7 once reported a lost step and a lost create on a machine with a load of 300. Both requests were in flight when b3 was killed, got their receipts 1.9 s later, and had their ids on its disk.
+Then b1 and b2 were rolled back. The disks were not kept, so the case was rebuilt in virtual time, with 36 signatures in flight at the kill.
+
+| b3 leads a shard, and has appended the request | After `site recover` |
+| --- | --- |
+| The others got the entry, but their replies did not reach b3. The receipt is for that entry | Every such step is restored with its hash, in 28 runs |
+| The others never got it. The receipt is for a retry under their new leader | b3's attempt is restored: the same request with another time and hash |
+| The same, and the new leader's entries reached b3 before the kill | The step is absent, as in seed 7. The id remains in `commit.log`, in an overwritten entry |
+
+In the last two rows no intact disk ever had the acknowledged step, so the store is right and the search was too strict. It now ignores an id on a killed node's disk if no answer had shown the step by the kill.
+That would also excuse a loss in the first row, which `TestMergeRestoresAcknowledgedStepsFromAnUncommittedTail` therefore checks.
+
 ## Runs
 
 Each round ran the sweep and the random mode side by side, for about 10 minutes or less, on VMs with 8 cores.

@@ -2,8 +2,10 @@ package injector
 
 import (
 	"encoding/binary"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"serafin.example/store/client"
@@ -61,10 +63,16 @@ func (i *Injector) recordDiskLoss(site string, damagedPaths map[string]string) {
 	hasIntactRecords := func(node string) bool {
 		return isUndamaged(node) || strings.HasPrefix(damagedPaths[node], fileStorePrefix)
 	}
-	loss.RequestIDs = findAbsentRequests(requestIDs, i.listIntactFiles(site, hasIntactRecords))
+	recorded := i.recorder.GetHistory()
+	loss.RequestIDs = findAbsentRequests(requestIDs, nil)
+	for _, node := range i.recorder.ListNodes(site) {
+		paths := i.listIntactFiles(site, func(name string) bool { return name == node.Name && hasIntactRecords(name) })
+		absentIDs, lateIDs := findAbsentRequests(requestIDs, paths), listRequestsAnsweredAfterKill(recorded, node.Name)
+		maps.DeleteFunc(loss.RequestIDs, func(id string, _ bool) bool { return !absentIDs[id] && !lateIDs[id] })
+	}
 	loss.Files = findAbsentFiles(files, i.listIntactFiles(site, isUndamaged))
 	// A two_site answer promises a copy at the other site, so nothing excuses the absence of that copy.
-	for _, operation := range i.recorder.GetHistory().Operations {
+	for _, operation := range recorded.Operations {
 		if operation.Durability != client.TwoSite {
 			continue
 		}
@@ -77,6 +85,30 @@ func (i *Injector) recordDiskLoss(site string, damagedPaths map[string]string) {
 		}
 	}
 	i.recorder.AddDiskLoss(loss)
+}
+
+// listRequestsAnsweredAfterKill returns the requests whose step no answer had shown when node, which is still down, was
+// killed. The node's disk may have such an id only in an entry that was never committed, while a retry made the step.
+func listRequestsAnsweredAfterKill(recorded *history.History, node string) map[string]bool {
+	index := slices.IndexFunc(recorded.Faults, func(fault history.Fault) bool {
+		return fault.Kind == history.Kill && fault.Target == node && fault.End == history.Forever
+	})
+	if index < 0 {
+		return nil
+	}
+	isLate := map[string]bool{}
+	for _, operation := range recorded.Operations {
+		if operation.Result == nil {
+			continue
+		}
+		id := recorded.Steps[operation.Result.StepHash].RequestID
+		if operation.Request != nil {
+			id = operation.Request.ID
+		}
+		wasLate, isKnown := isLate[id]
+		isLate[id] = (wasLate || !isKnown) && operation.End > recorded.Faults[index].Start
+	}
+	return isLate
 }
 
 // findAbsentRequests returns those of requestIDs that are in none of the files at paths.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,4 +70,19 @@ func TestStorageCaseIsDeterministicAndLiftsItsFaults(t *testing.T) {
 		delete(pendingCommands, "start "+drawn.AbsentNode)
 		require.Empty(t, pendingCommands, fmt.Sprint("seed ", seed))
 	}
+}
+
+func TestOnlyRequestsFirstAnsweredAfterAKillAreLate(t *testing.T) {
+	newReceipt := func(requestID string, end time.Duration) *history.Operation {
+		return &history.Operation{Interval: history.Interval{End: end}, Request: &history.Request{ID: requestID}, Result: &history.Result{}}
+	}
+	recorded := &history.History{
+		Faults: []history.Fault{
+			{Kind: history.Kill, Target: "b2", Interval: history.Interval{Start: 1, End: 2}},
+			{Kind: history.Kill, Target: "b3", Interval: history.Interval{Start: 5, End: history.Forever}},
+		},
+		Operations: []*history.Operation{newReceipt("repeated", 7), newReceipt("repeated", 4), newReceipt("repeated", 8), newReceipt("late", 6)},
+	}
+	require.Equal(t, map[string]bool{"repeated": false, "late": true}, listRequestsAnsweredAfterKill(recorded, "b3"))
+	require.Empty(t, listRequestsAnsweredAfterKill(recorded, "b2"))
 }
