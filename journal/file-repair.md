@@ -46,3 +46,12 @@ Otherwise the bucket is listed as before, so the memory of the keys is never nee
 
 512 keys are five minutes of a group's writes at peak, after which the node is replaced anyway. `TestReturningNodeListsABucketOnlyIfItMissedMoreThanTheRecentChanges` counts no listing for 1 and 512 missed files, and finds one for 513.
 A cleanup round that deletes an hour's files during the outage overflows the memory, but then every bucket differs by about a hundred files. The gain in time was not measured.
+
+## Uncovered groups first
+
+`TestRebuildOwesEachFileOnceAndComparesNoFiles` timed out in about 1 run of 100: the rebuilt site owed nothing, counted 2,990 to 2,997 of 3,000 files, and stayed `catching_up`.
+**Wrong guess:** lost files, or a cleanup round that deleted them. Each file was on two nodes, but in about ten groups no single replica had all of them, so those groups had no checkpoint.
+With the test's round trip of 1 s inside the site, repair completed 1.5 groups per second, in random order, of over 500 that lacked a third copy. The ten were thus reached after minutes.
+
+Every second pull now goes to an uncovered group. Strict priority was rejected on paper, since a few groups that fail slowly would starve all others. More concurrent pulls would raise the load of every repair.
+In 308 runs the case occurred three times, and the site was in sync at 73 to 76 s of virtual time, against 49 s without the case and over 136 s before.

@@ -6,6 +6,7 @@ package blob
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -48,7 +49,7 @@ func (r *Repairer) handOffGroups(ctx context.Context) (hasWork bool) {
 			groups, handoffs = append(groups, group), append(handoffs, previous)
 		}
 	}
-	forEachGroup(ctx, len(groups), func(index int) {
+	forEachGroup(ctx, rand.Perm(len(groups)), func(index int) {
 		if err := r.handOffGroup(ctx, groups[index], &handoffs[index], sent); err != nil {
 			slog.Debug("file handoff failed", "group", groups[index], "error", err)
 		}

@@ -92,7 +92,7 @@ func (r *Repairer) runCopyPasses(ctx context.Context, passes []copyPass) (hasAdv
 			pulls = append(pulls, pull)
 		}
 	}
-	forEachGroup(ctx, len(pulls), func(index int) { r.pullSources(ctx, pulls[index]) })
+	forEachGroup(ctx, rand.Perm(len(pulls)), func(index int) { r.pullSources(ctx, pulls[index]) })
 	return hasAdvanced
 }
 
