@@ -12,16 +12,22 @@ import (
 // FindMarkerFiles returns the files under path that contain any of markers. It skips files that are deleted meanwhile.
 // Markers must be random, so that the compression of tables leaves them as they are.
 func FindMarkerFiles(fileSystem vfs.FS, path string, markers ...[]byte) (paths []string) {
-	if info, err := fileSystem.Stat(path); err == nil && info.IsDir() {
-		names, _ := fileSystem.List(path)
-		for _, name := range names {
-			paths = append(paths, FindMarkerFiles(fileSystem, fileSystem.PathJoin(path, name), markers...)...)
+	visitFiles(fileSystem, path, func(path string, content []byte) {
+		if slices.ContainsFunc(markers, func(marker []byte) bool { return bytes.Contains(content, marker) }) {
+			paths = append(paths, path)
 		}
-		return paths
+	})
+	return paths
+}
+
+func visitFiles(fileSystem vfs.FS, path string, visit func(path string, content []byte)) {
+	if info, err := fileSystem.Stat(path); err != nil || !info.IsDir() {
+		content, _ := atomicfile.ReadFile(fileSystem, path)
+		visit(path, content)
+		return
 	}
-	content, _ := atomicfile.ReadFile(fileSystem, path)
-	if slices.ContainsFunc(markers, func(marker []byte) bool { return bytes.Contains(content, marker) }) {
-		return []string{path}
+	names, _ := fileSystem.List(path)
+	for _, name := range names {
+		visitFiles(fileSystem, fileSystem.PathJoin(path, name), visit)
 	}
-	return nil
 }

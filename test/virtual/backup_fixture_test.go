@@ -22,6 +22,7 @@ import (
 	"serafin.example/store/internal/cli/backup"
 	"serafin.example/store/internal/cli/backup/clusterapi"
 	"serafin.example/store/internal/cli/backup/repository"
+	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 	"serafin.example/store/test/virtualcluster"
 )
@@ -31,12 +32,14 @@ type backupFixture struct {
 	t          *testing.T
 	store      *objectstoretest.Memory
 	repository *repository.Repository
+	key        *repository.Key
 }
 
 func newBackupFixture(t *testing.T) *backupFixture {
 	f := &backupFixture{t: t, store: objectstoretest.NewMemory()}
 	key, err := repository.GenerateKey()
 	require.NoError(t, err)
+	f.key = key
 	require.NoError(t, repository.Create(t.Context(), f.store, key))
 	f.repository, err = repository.Open(t.Context(), f.store, key)
 	require.NoError(t, err)
@@ -84,14 +87,24 @@ func (f *backupFixture) findObjectKeys(part string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.store.CopyObjects())), func(key string) bool { return !strings.Contains(key, part) })
 }
 
+func (f *backupFixture) searchRepository(envelopes ...*scenario.MarkedEnvelopes) *scenario.MarkerSearch {
+	keyPath, search := filepath.Join(f.t.TempDir(), "backup.key"), scenario.NewMarkerSearch(envelopes...)
+	require.NoError(f.t, f.key.WriteFile(keyPath))
+	require.NoError(f.t, search.SearchRepository(f.t.Context(), f.store, keyPath))
+	return search
+}
+
 // findEnvelopeObjectKeys returns the bundles and the tombstone of an envelope.
 func (f *backupFixture) findEnvelopeObjectKeys(envelopeID string) []string {
 	return slices.DeleteFunc(f.findObjectKeys(envelopeID[1:]), func(key string) bool { return !strings.HasPrefix(key, "envelopes/") })
 }
 
 // startNewCluster returns an empty cluster with other keys, nodes and shards than that of a scenario.
-func startNewCluster(t *testing.T, original *testcluster.Cluster) *testcluster.Cluster {
+func startNewCluster(t *testing.T, original *testcluster.Cluster, adjustments ...func(*testcluster.Options)) *testcluster.Cluster {
 	options := testcluster.Options{Directory: filepath.Join(original.Directory, "new"), NodesPerSite: 4, ShardCount: 5, RTT: 30 * time.Millisecond}
+	for _, adjust := range adjustments {
+		adjust(&options)
+	}
 	virtual := virtualcluster.Start(t, options, 1)
 	cluster := testcluster.Attach(t, options.Directory, virtual.File, virtual.ApplyFault)
 	return cluster

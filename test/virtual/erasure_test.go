@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
-	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/dev/history/workload"
 	"serafin.example/store/internal/server/diagnostics"
@@ -65,24 +64,9 @@ func (f *erasureFixture) findMarkerFiles(target string, markers ...[]byte) (path
 	return paths
 }
 
-func (f *erasureFixture) waitForReport(description string, isExpected func(*diagnostics.Report) bool) (report *diagnostics.Report) {
-	f.t.Helper()
-	adminClient, err := clusterclient.NewAdminClient(f.File, f.File.OperatorToken)
-	require.NoError(f.t, err)
-	f.WaitUntil(description, func() error {
-		report, err = clusterclient.GetFromAnyNode[diagnostics.Report](f.t.Context(), adminClient, f.File.GetURLs("a"), diagnostics.StatusPath)
-		if err == nil && !isExpected(report) {
-			time.Sleep(time.Second)
-			return fmt.Errorf("the erasure reports are %+v and %+v", report.Sites[0].Erasure, report.Sites[1].Erasure)
-		}
-		return err
-	})
-	return report
-}
-
 func (f *erasureFixture) purgeEnvelope() {
 	f.WaitForSuccess("b", f.NewPurge(f.envelopeID))
-	f.waitForReport("both sites report the purge", func(report *diagnostics.Report) bool {
+	f.WaitForErasureReport("both sites report the purge", func(report *diagnostics.Report) bool {
 		return report.Sites[0].Erasure != nil && report.Sites[1].Erasure != nil
 	})
 }
@@ -97,10 +81,7 @@ func (f *erasureFixture) requireNoMarkers() {
 // requireErasureOnceReported checks that the status is not ahead of the disks.
 func (f *erasureFixture) requireErasureOnceReported() {
 	f.t.Helper()
-	f.waitForReport("both sites report the erasure", func(report *diagnostics.Report) bool {
-		a, b := report.Sites[0], report.Sites[1]
-		return a.Erasure == nil && b.Erasure == nil && a.Shards.Led == report.ShardCount && b.Shards.Led == report.ShardCount
-	})
+	f.WaitUntilErasureIsReported()
 	f.requireNoMarkers()
 }
 
@@ -125,7 +106,7 @@ func TestDeadNodeDelaysTheErasureUntilItReturns(t *testing.T) {
 		f.InjectFaults("kill " + node)
 		f.purgeEnvelope()
 		time.Sleep(time.Minute)
-		report := f.waitForReport("the erasure is late", func(report *diagnostics.Report) bool {
+		report := f.WaitForErasureReport("the erasure is late", func(report *diagnostics.Report) bool {
 			return report.Sites[0].Erasure != nil && report.Sites[0].Erasure.IsLate
 		})
 		require.Regexp(t, "erasure_late[^}]*node "+node+" is down", fmt.Sprint(report.Findings))

@@ -32,6 +32,8 @@ func (n *node) newEraser(store storeapi.Store, checkAuditSince func(time.Time) e
 			}},
 			{Name: "packs", Run: n.packs.EraseDeletedFiles},
 			{Name: "damaged ranges", Run: func(context.Context) error { return n.packs.RemoveDamagedRanges(checkAuditSince) }},
+			// A replica that has moved there during the pass links tables that were not compacted yet.
+			{Name: "new quarantine", Run: n.checkQuarantineEmpty},
 		},
 	})
 }
