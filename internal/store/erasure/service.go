@@ -122,9 +122,11 @@ func (s *Service) runPasses(ctx context.Context) {
 		if !cleanedBefore.IsZero() {
 			next.ErasedBefore = cleanedBefore
 		}
+		startTime := time.Now()
 		err := s.runPass(ctx, next)
 		if err == nil {
 			stored = next
+			slog.Info("erasure pass finished", "seconds", time.Since(startTime).Seconds())
 		} else if retryTime = time.Now().Add(s.options.GetPeriod() / checksPerPeriod); ctx.Err() == nil {
 			slog.Warn("erasure pass failed", "error", err)
 		}
