@@ -51,6 +51,12 @@ summarize_report() {
 		}' "$1"
 }
 
+# print_signer_latency LABEL PROGRAM RATE DURATION prints the p99 of all actions in ms.
+print_signer_latency() {
+	"$2" bench --cluster "$cluster_file" --rate "$3" --warm-up 1s --duration "$4" |
+		awk -v label="$1" '$1 == "all_actions" { printf "%s p99 %s ms", label, $7 } /^actions:/ { printf ", %d failed; ", $4 + $6 }'
+}
+
 # With FORMAT=csv a script prints the input of scripts/plot, and its other lines become comments.
 is_csv() { [[ ${FORMAT:-text} == csv ]]; }
 
