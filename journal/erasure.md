@@ -36,7 +36,18 @@ for a pin or a move, can therefore outlast the gauge; the next pass after its de
 - Switching off the reuse of Pebble's logs made two crash tests fail in most runs. A stop rewrote the inventory without the deleted logs before the directory was synced. A power loss brought a log back, and the intact disk went to the quarantine. Reuse had made that deletion rare. The stop now syncs the directory first. The first guess, a missing sync at the start, was wrong.
 - One tombstone after a table's first key cannot overlap a table with a single key, so two surround that key.
 
+## Review
+
+A second reading, and the random fault schedules with a pass every 6 s, found three gaps. None kept bytes past a later pass.
+
+| Gap | Found by | Result |
+| --- | --- | --- |
+| The quarantine was checked only at the start of a pass. A replica that moved there afterwards links uncompacted tables, and the watermark advanced. | Reading | It is checked at the end too. No test reaches this. |
+| A rebuilt site reported all purges erased while its former archive, not yet attached, had their bundles. | 4 of 40 schedules with archives | The watermark waits for the archive. |
+| Pebble's manifest keeps the bounds of deleted tables, which can be the hash of an address. | Reading | Documented. Pebble has no call that rotates the manifest. |
+
 ## Evidence
 
-`test/virtual/erasure_test.go` searches every disk for random markers in a name, an address and a file: on an idle cluster at the deadline, when the status first
-reports the erasure, behind a dead node, and after a restored disk. The cost of a pass on a large store is not measured.
+`test/virtual/erasure_test.go` searches every disk for random markers: on an idle cluster at the deadline, when the status first reports the erasure, behind a dead node,
+after a restored disk, and with an unattached archive. `TestErasureAndBackupUnderRandomFaults` marks every text and file of signatures, bulk sends and imports, and also searches the archives and the decrypted backup.
+It requires that the search finds an unpurged envelope in the compacted tables, because a stronger compression would hide the markers. `TestNoDiskHasMarkersOfPurgedEnvelopes` does so with real processes, logs included.

@@ -37,13 +37,18 @@ func searchCluster(t *testing.T, s *scenario.Scenario, envelopes ...*scenario.Ma
 	return search
 }
 
-// TestErasureAndBackupUnderRandomFaults has erasure passes every 6 s and a following backup. Odd seeds also have archives.
 func TestErasureAndBackupUnderRandomFaults(t *testing.T) {
-	runForEachSeed(t, "2-3", func(t *testing.T, s *scenario.Scenario, seed uint64) {
+	runErasureAndBackupSchedules(t, "2-2", func(*testcluster.Options) {})
+}
+
+func TestErasureAndBackupUnderRandomFaultsWithEviction(t *testing.T) {
+	runErasureAndBackupSchedules(t, "3-3", withArchiveAfter(0))
+}
+
+// runErasureAndBackupSchedules adds erasure passes every 6 s, purges of marked envelopes, and a following backup.
+func runErasureAndBackupSchedules(t *testing.T, defaultSeeds string, adjust func(*testcluster.Options)) {
+	runForEachSeed(t, defaultSeeds, func(t *testing.T, s *scenario.Scenario, seed uint64) {
 		f, ctx := newBackupFixture(t), t.Context()
-		if seed%2 == 1 {
-			(&archiverFixture{Scenario: s, t: t}).attachOwnArchives(history.Sites...)
-		}
 		clients := []*client.Client{s.NewUnrecordedClient("a"), s.NewUnrecordedClient("b")}
 		kept, err := scenario.CreateMarkedEnvelopes(ctx, clients[0], scenario.MarkedSignature)
 		require.NoError(t, err)
@@ -102,5 +107,8 @@ func TestErasureAndBackupUnderRandomFaults(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, f.searchRepository(purged...).Findings)
 		require.NotEmpty(t, f.searchRepository(kept).Findings)
-	}, func(options *testcluster.Options) { options.EraseWithin = erasureDeadline })
+	}, func(options *testcluster.Options) {
+		options.EraseWithin = erasureDeadline
+		adjust(options)
+	})
 }

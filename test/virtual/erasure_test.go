@@ -13,6 +13,7 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/dev/history/workload"
+	"serafin.example/store/internal/domain/archiveapi"
 	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -128,4 +129,30 @@ func TestErasureCoversARestoredDiskAndItsQuarantine(t *testing.T) {
 		time.Sleep(erasureGracePeriod + erasureDeadline)
 		f.requireNoMarkers()
 	})
+}
+
+func TestUnattachedArchiveDelaysTheErasure(t *testing.T) {
+	runArchiverTest(t, func(t *testing.T, f *archiverFixture) {
+		api := f.NewUnrecordedClient("a")
+		marked, err := scenario.CreateMarkedEnvelopes(t.Context(), api, scenario.MarkedSignature)
+		require.NoError(t, err)
+		f.envelopeIDs = marked.IDs
+		for _, site := range history.Sites {
+			f.WaitUntil("the archive is attached", func() error {
+				return f.attachArchive(site, archiveapi.AttachRequest{Location: f.Virtual.GetArchiveLocation(site), ArchiveAfter: "0s", IsEvictionEnabled: new(false)})
+			})
+		}
+		f.waitUntilArchived(history.Sites...)
+		time.Sleep(3 * time.Second) // Site a learns of the archive from the periodic reports of site b.
+		f.InjectFaults("wipe b", "start b")
+		f.WaitForRecovery()
+		require.NoError(t, marked.PurgeEnvelopes(t.Context(), api))
+		time.Sleep(2 * erasureDeadline)
+		f.WaitForErasureReport("site b awaits its archive", func(report *diagnostics.Report) bool {
+			return report.Sites[1].Erasure != nil && report.Sites[1].Erasure.Obstacle == "the archive is not attached"
+		})
+		f.attachOwnArchives("b")
+		f.WaitUntilErasureIsReported()
+		require.Empty(t, searchCluster(t, f.Scenario, marked).Findings)
+	}, func(options *testcluster.Options) { options.ShardCount, options.EraseWithin = 2, erasureDeadline })
 }

@@ -54,6 +54,8 @@ func findErasureObstacle(site *SiteReport, samples []*NodeSample) string {
 		}
 	}
 	switch {
+	case site.isArchiveDetached:
+		return "the archive is not attached"
 	case site.Archive != nil && site.Archive.Error != "":
 		return "the archive fails"
 	case site.State != storeapi.InSync || site.UnderReplicated > 0:
@@ -67,6 +69,23 @@ func (l *findingList) addErasureFinding(site *SiteReport) {
 		l.addFinding(SeverityWarning, "erasure_late", "Remove the cause. Start a node that is down, or decommission it and destroy its disk.",
 			"Site %s has not erased a purge of %s: %s.", site.Site, report.OldestPurgeTime.Format(time.RFC3339), cmp.Or(report.Obstacle, "a pass or the cleanup is slow"))
 	}
+}
+
+// knowsPeerArchive reports whether the other site has ever had an archive. s may be nil.
+func (s *siteSample) knowsPeerArchive() bool {
+	for _, summary := range s.listSummaries() {
+		for _, shard := range summary.Shards {
+			if shard.GetHeader().GetPeerArchiveId() != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// IsArchiveDetached reports whether this site was rebuilt, and cannot erase the bundles in its former archive.
+func (s *Service) IsArchiveDetached() bool {
+	return s.getReport().Sites[s.self.GetSite()].isArchiveDetached
 }
 
 // CheckAuditSince fails unless an audit of references has started after since, and this site lacks no file.

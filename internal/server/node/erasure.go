@@ -5,23 +5,23 @@ import (
 	"errors"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/multiraft"
+	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/internal/store/erasure"
 )
 
-// newEraser passes checkAuditSince to pack.Store.RemoveDamagedRanges.
-func (n *node) newEraser(store storeapi.Store, checkAuditSince func(time.Time) error) *erasure.Service {
+// newEraser calls getDiagnostics only after startErasure.
+func (n *node) newEraser(store storeapi.Store, getDiagnostics func() *diagnostics.Service) *erasure.Service {
 	policy := erasure.Policy{EraseWithin: n.process.GetEraseWithin(), GracePeriod: n.process.FileGracePeriod, GCInterval: n.process.GCInterval}
 	return erasure.New(erasure.Options{
 		Policy: policy, FS: n.environment.FS, ProgressPath: filepath.Join(n.dataDirectory, "erasure"),
 		Transport: n.transport, SiteMap: n.siteMap, Shards: n.shards, IsUp: n.liveness.IsUp, GetTime: n.clock.GuessTime,
 		IsSiteSettled: func(ctx context.Context) bool {
 			status, err := store.GetStatus(ctx)
-			return err == nil && status.State == storeapi.InSync && status.UnderReplicated == 0
+			return err == nil && status.State == storeapi.InSync && status.UnderReplicated == 0 && !getDiagnostics().IsArchiveDetached()
 		},
 		Stages: []erasure.Stage{
 			{Name: "quarantine", Run: n.checkQuarantineEmpty},
@@ -31,7 +31,7 @@ func (n *node) newEraser(store storeapi.Store, checkAuditSince func(time.Time) e
 				return multiraft.EraseDeletedRows(ctx, n.records, func(step func() error) error { return n.background.RunWork(ctx, pacing.WeightMaintenance, step) })
 			}},
 			{Name: "packs", Run: n.packs.EraseDeletedFiles},
-			{Name: "damaged ranges", Run: func(context.Context) error { return n.packs.RemoveDamagedRanges(checkAuditSince) }},
+			{Name: "damaged ranges", Run: func(context.Context) error { return n.packs.RemoveDamagedRanges(getDiagnostics().CheckAuditSince) }},
 			// A replica that has moved there during the pass links tables that were not compacted yet.
 			{Name: "new quarantine", Run: n.checkQuarantineEmpty},
 		},

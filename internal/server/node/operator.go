@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/base/clusterversion"
@@ -48,7 +47,7 @@ func (n *node) getLinkOptions() api.LinkOptions {
 // addOperatorFeatures completes options with the keys, the diagnostics, the status page and the metrics.
 func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	var diagnosis *diagnostics.Service
-	eraser := n.newEraser(options.Store, func(since time.Time) error { return diagnosis.CheckAuditSince(since) })
+	eraser := n.newEraser(options.Store, func() *diagnostics.Service { return diagnosis })
 	diagnosis = diagnostics.New(diagnostics.Options{
 		ShardCount: n.process.ShardCount, FS: n.environment.FS, DataDirectory: n.dataDirectory, Transport: n.transport, Liveness: n.liveness, Health: n.health, Members: n.members,
 		SiteMap: n.siteMap, Shards: n.shards, Files: n.files, Witness: n.witness, Merge: n.merge, Store: options.Store,

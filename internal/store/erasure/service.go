@@ -39,7 +39,7 @@ type Options struct {
 	Shards       *shardhost.Host
 	IsUp         func(ids.NodeID) bool
 	GetTime      func() time.Time
-	// IsSiteSettled reports whether the sites are in sync and every replica of this site is current.
+	// IsSiteSettled reports whether the sites are in sync, every replica of this site is current, and its archive is attached.
 	IsSiteSettled func(context.Context) bool
 	// Stages make up a pass, in order.
 	Stages []Stage

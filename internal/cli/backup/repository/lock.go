@@ -21,7 +21,8 @@ const (
 	// LockPollInterval is the period at which a waiting process lists the locks.
 	LockPollInterval = 250 * time.Millisecond
 	// lockRequestTimeout bounds the write and the deletion of a lock, which no interruption ends.
-	lockRequestTimeout = 30 * time.Second
+	lockRequestTimeout     = 30 * time.Second
+	maxReleaseAttemptCount = 3
 )
 
 // Lock is an object that no timeout removes, because its holder may only be paused.
@@ -30,11 +31,26 @@ type Lock struct {
 	objectKey  string
 }
 
-// Release also works after ctx has ended.
-func (l *Lock) Release(ctx context.Context) error {
+// Release also works after ctx has ended. If the store fails, the process deletes the lock before it takes its next one.
+func (l *Lock) Release(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockRequestTimeout)
 	defer cancel()
-	return l.repository.eraseObjects(ctx, l.objectKey)
+	l.repository.endedLockKeys.Store(l.objectKey, true)
+	for attemptCount := 1; ; attemptCount++ {
+		if err = l.repository.deleteEndedLocks(ctx); err == nil || attemptCount == maxReleaseAttemptCount || clock.Sleep(ctx, LockPollInterval) != nil {
+			return err
+		}
+	}
+}
+
+func (r *Repository) deleteEndedLocks(ctx context.Context) error {
+	for objectKey := range r.endedLockKeys.Range {
+		if err := r.eraseObjects(ctx, objectKey.(string)); err != nil {
+			return err
+		}
+		r.endedLockKeys.Delete(objectKey)
+	}
+	return nil
 }
 
 func (l *Lock) isOnlyLock(ctx context.Context) (bool, error) {
@@ -47,6 +63,9 @@ func (l *Lock) isOnlyLock(ctx context.Context) (bool, error) {
 }
 
 func (r *Repository) putLock(ctx context.Context, prefix string) (*Lock, error) {
+	if err := r.deleteEndedLocks(ctx); err != nil {
+		return nil, err
+	}
 	lock := &Lock{r, prefix + rand.Text()}
 	hostName, _ := os.Hostname() // The name is only a hint for the operator.
 	holder := fmt.Sprintf("process %d on host %q since %s", os.Getpid(), hostName, time.Now().UTC().Format(time.RFC3339))

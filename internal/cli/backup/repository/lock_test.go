@@ -1,6 +1,8 @@
 package repository
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,5 +38,22 @@ func TestOnlyUnlockEndsLockOfKilledProcess(t *testing.T) {
 		deleted, err = r.DeleteLocks(ctx)
 		require.NoError(t, err)
 		require.Empty(t, deleted)
+	})
+}
+
+func TestOutageOfStoreLeavesNoLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key, err := GenerateKey()
+		require.NoError(t, err)
+		store := objectstoretest.NewMemory()
+		r := &Repository{store: store, key: key}
+		for _, fault := range []objectstoretest.Fault{func(context.Context, string, string) error { return errors.New("connection refused") }, nil} {
+			store.SetFault(nil)
+			lock, err := r.LockShared(t.Context(), 0)
+			require.NoError(t, err)
+			store.SetFault(fault)
+			require.Equal(t, fault == nil, lock.Release(t.Context()) == nil)
+		}
+		require.Empty(t, store.CopyObjects())
 	})
 }

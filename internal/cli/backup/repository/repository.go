@@ -11,6 +11,7 @@ import (
 	"io"
 	"iter"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"filippo.io/age"
@@ -57,6 +58,8 @@ type Repository struct {
 	id    string
 	// transferredBytes counts the ciphertext that was read and written.
 	transferredBytes atomic.Int64
+	// endedLockKeys has the locks of this process that await their deletion.
+	endedLockKeys sync.Map
 }
 
 // Create makes a repository in an empty store.
