@@ -6,7 +6,7 @@ start_cluster() {
 	directory=$(mktemp -d)
 	chmod 755 "$directory"
 	cluster_file=$directory/cluster/cluster.json
-	trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$directory"' EXIT
+	trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 	launch_cluster "$@"
 }
 

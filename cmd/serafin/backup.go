@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +18,9 @@ import (
 const (
 	defaultBackupConcurrency = 32
 	maxBackupConcurrency     = 256
+	// The live heap is small, so with the default the collector would run every few envelopes. backupHeapLimitPerSlot bounds the cost with large ones.
+	backupGCPercent                            = 400
+	minBackupHeapLimit, backupHeapLimitPerSlot = 256 << 20, 12 << 20
 )
 
 func newBackupCommand() *cobra.Command {
@@ -66,6 +71,10 @@ func (f *backupFlags) setRun(run func(context.Context, backup.Session) error) {
 		}
 		if f.retryTimeout < 0 {
 			return fmt.Errorf("--retry-timeout is %s; it must not be negative", f.retryTimeout)
+		}
+		if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetGCPercent(backupGCPercent)
+			debug.SetMemoryLimit(minBackupHeapLimit + int64(f.concurrency)*backupHeapLimitPerSlot)
 		}
 		session := backup.Session{Concurrency: f.concurrency, RetryTimeout: f.retryTimeout, Notes: command.ErrOrStderr()}
 		if session.Repository, err = f.location.OpenRepository(command.Context()); err != nil {

@@ -52,7 +52,11 @@ func TestIncrementalBackupCarriesEachKindOfStep(t *testing.T) {
 		_, err = f.newSession(nil).ExportEnvelopes(ctx, backup.ExportOptions{OutputPath: outputDirectory})
 		require.NoError(t, err)
 		for _, record := range records {
-			exported, err := export.VerifyExport(ctx, filepath.Join(outputDirectory, record.ID+".zip"), keys)
+			trustedKeys := keys
+			if record.Status != client.StatusCompleted {
+				trustedKeys = nil // It has no seal.
+			}
+			exported, err := export.VerifyExport(ctx, filepath.Join(outputDirectory, record.ID+".zip"), trustedKeys)
 			require.NoError(t, err)
 			require.Equal(t, []any{record.Status, record.Steps, record.Seal, record.ImportSeal}, []any{exported.Record.Status, exported.Record.Steps, exported.Record.Seal, exported.Record.ImportSeal})
 		}

@@ -66,16 +66,22 @@ func (s *directoryStore) createTemporaryFile(key string) (file *os.File, err err
 	return file, err
 }
 
+// createParents starts with the deepest directory, because each attempt locks its parent, and the upper ones usually exist.
 func (s *directoryStore) createParents(key string) error {
-	for index, character := range key {
-		if character != '/' {
-			continue
-		}
-		if err := os.Mkdir(s.getPath(key[:index]), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
+	parent := path.Dir(key)
+	if parent == "." {
+		return nil
+	}
+	err := os.Mkdir(s.getPath(parent), 0o700)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = s.createParents(parent); err == nil {
+			err = os.Mkdir(s.getPath(parent), 0o700)
 		}
 	}
-	return nil
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
 }
 
 // syncParents syncs every directory above key, because the writer that created one may not have synced it yet.

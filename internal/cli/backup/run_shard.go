@@ -12,6 +12,7 @@ import (
 
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/backup/clusterapi"
 	"serafin.example/store/internal/cli/backup/repository"
 	"serafin.example/store/internal/domain/backupapi"
 )
@@ -98,7 +99,7 @@ func (s *shardRun) scanSite(ctx context.Context, site ids.Site, mayScanAll bool)
 	}
 	next, err := s.Cluster.ScanShard(ctx, site, s.shard, backupapi.ScanMode_SCAN_MODE_CHANGES, s.cursor, startItem)
 	if err == nil && next == nil && mayScanAll {
-		next, err = s.compareWithListing(ctx, site)
+		next, err = s.compareWithListing(clusterapi.MarkComparison(ctx), site)
 	}
 	if err != nil || next == nil {
 		return false, err

@@ -28,6 +28,8 @@ const (
 
 	// ScanParameter is the query parameter for a ScanRequest in unpadded base64url.
 	ScanParameter = "request"
+	// ComparisonHeader marks a read that belongs to the comparison of a whole shard. A node with live steps paces those more than others.
+	ComparisonHeader = "Serafin-Backup-Comparison"
 	// HashParameter is the query parameter for the SHA-256 of a file.
 	HashParameter = "sha256"
 )

@@ -9,6 +9,7 @@ import (
 
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/backupapi"
 	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/server/api"
 )
@@ -20,17 +21,21 @@ const (
 	maxPacingDelay = 5 * time.Second
 	// A read that takes longer than these has waited for the other site, an archive or its client, which costs the node nothing.
 	maxRequestCharge, maxByteCharge = 2 * time.Millisecond, 10 * time.Nanosecond
+	// Only the reads of changes must keep up with the signers.
+	comparisonWeight pacing.WorkWeight = 2
 )
 
 // BackupPacer slows backups and restores down while the node has live traffic. It is safe for concurrent use.
 type BackupPacer struct {
-	background   *pacing.BackgroundBudget
+	background *pacing.BackgroundBudget
+	// comparisons is a further budget, so that the queue of a comparison's reads delays no repair.
+	comparisons  *pacing.BackgroundBudget
 	requestSlots *semaphore.Weighted
 }
 
 // NewBackupPacer returns a pacer that charges requests to background.
 func NewBackupPacer(background *pacing.BackgroundBudget) *BackupPacer {
-	return &BackupPacer{background: background, requestSlots: semaphore.NewWeighted(maxBackupRequestCount)}
+	return &BackupPacer{background: background, comparisons: pacing.NewBackgroundBudget(nil), requestSlots: semaphore.NewWeighted(maxBackupRequestCount)}
 }
 
 func (p *BackupPacer) limitRequests(handle api.Handler) api.Handler {
@@ -60,7 +65,11 @@ func (p *BackupPacer) paceRead(handle api.Handler) api.Handler {
 		err := handle(counter, request)
 		if err == nil {
 			p.waitForBudget(request.Context(), func(ctx context.Context) error {
-				return p.background.ChargeWork(ctx, pacing.WeightRepair, min(time.Since(startTime), maxRequestCharge+time.Duration(counter.byteCount)*maxByteCharge))
+				charge := min(time.Since(startTime), maxRequestCharge+time.Duration(counter.byteCount)*maxByteCharge)
+				if request.Header.Get(backupapi.ComparisonHeader) != "" {
+					_ = p.comparisons.ChargeWork(ctx, comparisonWeight, charge) // The next call returns the error of ctx.
+				}
+				return p.background.ChargeWork(ctx, pacing.WeightRepair, charge)
 			})
 		}
 		return err

@@ -20,6 +20,7 @@ import (
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/domain/backupapi"
 )
 
 const (
@@ -74,6 +75,13 @@ func NewClient(cluster *clusterfile.File, retryTimeout time.Duration) (*Client, 
 
 // Close ends the idle connections.
 func (c *Client) Close() { c.transport.(*http.Transport).CloseIdleConnections() }
+
+type comparisonKey struct{}
+
+// MarkComparison returns a context whose requests have backupapi.ComparisonHeader.
+func MarkComparison(ctx context.Context) context.Context {
+	return context.WithValue(ctx, comparisonKey{}, true)
+}
 
 type request struct {
 	path string
@@ -177,6 +185,9 @@ func (c *Client) sendToNode(ctx context.Context, baseURL string, r request) (_ i
 		return nil, err
 	}
 	outgoing.Header.Set("Authorization", "Bearer "+c.token)
+	if ctx.Value(comparisonKey{}) != nil {
+		outgoing.Header.Set(backupapi.ComparisonHeader, "true")
+	}
 	if r.body != nil {
 		outgoing.Header.Set(commanddeadline.HeaderName, time.Now().Add(commandLifetime).UTC().Format(time.RFC3339))
 		if outgoing.Method, outgoing.ContentLength = http.MethodPut, r.body.Size(); r.body.Size() > 0 {
