@@ -66,7 +66,7 @@ func classifyError(err error) Outcome {
 	problem, isProblem := errors.AsType[*client.Problem](err)
 	_, isNetworkError := errors.AsType[*client.NetworkError](err)
 	switch {
-	case isNetworkError || errors.Is(err, context.Canceled) || errors.Is(err, client.ErrVerification):
+	case isNetworkError || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrVerification):
 		return Unfinished
 	case !isProblem:
 		return Invalid
