@@ -54,6 +54,8 @@ Policy names have a generation instead of a hash, because the inventory would ke
 Writing the tests found two more faults of the kind. An empty object could stand for any mark, so each object now starts with its name. And `prune` deleted a needed shared file
 whose reference objects were lost, so it also reads the references from the inventory.
 
+Killing a run with SIGKILL showed a third: its unfinished upload is in no listing, so `prune` left that part of a purged envelope. It now erases by prefix.
+
 One gap remains: an incremental run does not read the inventory. If a former branch of an envelope is deleted, and the envelope changes before any `verify`, the new record omits that branch.
 
 ## Speed

@@ -2,6 +2,7 @@ package cleanup
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -67,6 +68,14 @@ func TestNoDiskHasMarkersOfPurgedEnvelopes(t *testing.T) {
 		waitForMarkers(path)
 	}
 
+	// A killed run leaves such files.
+	bundlePaths, err := filepath.Glob(filepath.Join(repositoryPath, "envelopes/*/*"+envelopes[0].IDs[0][1:]+"*/*"))
+	require.NoError(t, err)
+	unfinishedPaths := []string{filepath.Join(filepath.Dir(bundlePaths[0]), "1-unfinished~1"), filepath.Join(filepath.Dir(bundlePaths[0]), "4-unfinished~1")}
+	for _, path := range unfinishedPaths {
+		require.NoError(t, os.Link(bundlePaths[0], path))
+	}
+
 	s.InjectFaults("kill a2")
 	for _, marked := range envelopes {
 		require.NoError(t, marked.PurgeEnvelopes(ctx, api))
@@ -74,6 +83,9 @@ func TestNoDiskHasMarkersOfPurgedEnvelopes(t *testing.T) {
 	runBackupCommand("run", "--dir", s.Directory)
 	runBackupCommand("prune", "--dir", s.Directory, "--keep-purged", "0s")
 	require.Empty(t, searchRepository())
+	for _, path := range unfinishedPaths {
+		require.NoFileExists(t, path)
+	}
 	s.WaitForErasureReport("site a awaits its dead node", func(report *diagnostics.Report) bool {
 		return report.Sites[0].Erasure != nil && report.Sites[0].Erasure.Obstacle == "node a2 is down"
 	})

@@ -74,7 +74,7 @@ func (p *pruner) runPrune(ctx context.Context, retention time.Duration) error {
 }
 
 func (p *pruner) pruneEntry(ctx context.Context, entry repository.Entry, maxPurgeTime time.Time) error {
-	if !entry.HasTombstone || len(entry.Bundles) == 0 {
+	if !entry.HasTombstone || entry.IsPruned && len(entry.Bundles) == 0 {
 		return nil
 	}
 	switch isDue, err := p.isPruneDue(ctx, entry, maxPurgeTime); {
@@ -87,9 +87,12 @@ func (p *pruner) pruneEntry(ctx context.Context, entry repository.Entry, maxPurg
 		p.countOutcome(OutcomeRetained)
 		return nil
 	}
+	if err := p.Repository.EraseUnfinishedBundles(ctx, entry); err != nil {
+		return err
+	}
 	return p.queueDeletion(ctx, nil, func(ctx context.Context) error {
 		err := p.Repository.PruneBundles(ctx, entry)
-		if err == nil {
+		if err == nil && len(entry.Bundles) > 0 {
 			p.countOutcome(OutcomePruned)
 		}
 		return err
@@ -97,8 +100,11 @@ func (p *pruner) pruneEntry(ctx context.Context, entry repository.Entry, maxPurg
 }
 
 func (p *pruner) isPruneDue(ctx context.Context, entry repository.Entry, maxPurgeTime time.Time) (bool, error) {
+	if entry.HasOnlyTombstone() {
+		return true, nil // Nothing of it can be recovered.
+	}
 	stored, err := p.Repository.ReadTombstone(ctx, entry)
-	if err != nil || getPurgeTime(stored).After(maxPurgeTime) && !entry.IsPruned {
+	if err != nil || getPurgeTime(stored).After(maxPurgeTime) {
 		return false, err
 	}
 	live, err := p.Cluster.ReadRecord(ctx, entry.Key.GetOrigin(), entry.Key)

@@ -203,12 +203,22 @@ func (r *Repository) MarkSuperseded(ctx context.Context, entry *Entry, name Bund
 	return r.eraseEntryObjects(ctx, entry, name.getObjectName()+supersededSuffix)
 }
 
+// EraseUnfinishedBundles precedes PruneBundles. It deletes the uploads of killed runs, which no listing shows, unless they share their first digit with a bundle.
+func (r *Repository) EraseUnfinishedBundles(ctx context.Context, entry Entry) (err error) {
+	for _, digit := range strings.Split("123456789", "") {
+		if err == nil && !slices.ContainsFunc(entry.objectNames, func(name string) bool { return strings.HasPrefix(name, digit) }) {
+			err = r.eraseObjects(ctx, entry.getPrefix()+digit)
+		}
+	}
+	return err
+}
+
 // PruneBundles deletes all bundles of a purged envelope. It needs an exclusive lock.
 func (r *Repository) PruneBundles(ctx context.Context, entry Entry) error {
 	err := r.putMark(ctx, &entry, prunedName)
 	for _, name := range entry.Bundles {
 		if err == nil {
-			err = r.DeleteBundle(ctx, &entry, name)
+			err = r.eraseObjects(ctx, entry.getPrefix()+name.getObjectName()[:1])
 		}
 	}
 	return err
