@@ -15,10 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/backup"
 	"serafin.example/store/internal/cli/backup/repository"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/export"
+	"serafin.example/store/internal/cli/provision"
+	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -111,8 +114,14 @@ func TestMassPurgeIsRecoveredByExportAndIntoNewCluster(t *testing.T) {
 		otherAPI := api.WithToken(s.File.Tokens["other"])
 		otherLease := signLease(t, otherAPI, createLease(t, otherAPI))
 		f.runBackup(s.Cluster)
+		mailerToken, err := provision.IssueToken(admin.FindOperatorDirectory(s.Directory), auth.Claims{TenantName: testcluster.Tenant, Scopes: auth.ScopeRead | auth.ScopeWrite}, time.Hour)
+		require.NoError(t, err)
+		for _, refused := range leases {
+			requireErrorCode(t, api.WithToken(mailerToken).PurgeEnvelope(ctx, refused.id), client.CodeForbidden)
+		}
 		require.NoError(t, api.PurgeEnvelope(ctx, leases[0].id))
 		records := readAllRecords(t, api)
+		require.Len(t, records, len(leases)-1)
 		time.Sleep(time.Second)
 		selection := backup.Selection{TenantName: testcluster.Tenant, PurgedSince: time.Now()}
 		time.Sleep(time.Second)
