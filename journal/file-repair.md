@@ -55,3 +55,27 @@ With the test's round trip of 1 s inside the site, repair completed 1.5 groups p
 
 Every second pull now goes to an uncovered group. Strict priority was rejected on paper, since a few groups that fail slowly would starve all others. More concurrent pulls would raise the load of every repair.
 In 308 runs the case occurred three times, and the site was in sync at 73 to 76 s of virtual time, against 49 s without the case and over 136 s before.
+
+## More sources for a repair
+
+The [ring](site-map-placement.md) gives a node about four others that share its groups, at any size. The goal was a repair three times faster at 20 nodes than at 5.
+The commit "Spread each node's file groups over all nodes of its site" shuffles the initial placement within its rack and host rules, and the next commit removes it.
+
+`SERAFIN_TEST_TIMING=1 go test ./test/virtual -run TestRepairTimeByNodeCount -v` gives each node 48 MiB, caps its network at 80 Mbit/s in place of its disk, and kills one. Virtual seconds from `--replace-after` until nothing is under-replicated:
+
+| Placement | 5 nodes | 20 nodes | Copying alone, calculated, at 5 and 20 |
+| --- | --- | --- | --- |
+| Ring | 4.2, 4.0, 4.0 | 2.7, 4.9, 4.1 | 1.3, 1.3 |
+| Spread | 3.2, 3.2, 2.7 | 1.9, 1.8, 3.5 | 1.3, 0.3 |
+
+The ring gains nothing from more nodes, as expected. Spreading gains 1.6 times in the median. Without the cap, five nodes take 0.3 s, so the rest is not a fixed cost of the moves.
+A likely cause is that a target pulls four groups at a time from random sources and waits for the slowest, while a move's reports share the capped network; that was not isolated. A store this small cannot show the ratio of a real one.
+
+The ring stays, for three reasons:
+
+- The goal is missed with spreading too.
+- Three lost disks of 40 share a group with a probability of about 10% instead of under 1% (calculated), and a node has 39 neighbors instead of 10. The effect on uploads was not measured.
+- It changes only new sites. A rebuilt site would differ from its peer, and partners would no longer store the same files. Existing sites need a rebalancing rule that moves two thirds of their copies.
+
+**Failed methods.** `serafin fault slow --bandwidth-mbit 16` on all nodes of a local cluster made heartbeats queue behind the repair, and nodes kept finding each other down.
+In virtual time that cap took 60 s at five nodes, with many probes for slow nodes in the log. Repair has no pacer for the site's own network; it relies on the background budget.
