@@ -22,6 +22,8 @@ found two acknowledged signatures missing from a complete backup: the second sit
 A read that fell over to the other site could miss a tentative step in the same way. A scan now gives each change's version. If the stored record is older,
 the envelope is read again at the site that listed it, and stays in the checkpoint until that succeeds. Reading again after every listing would also be right, but doubles the reads.
 
+A policy is copied as a scan finds it, because no takeover voids a change of one. One case remains: if a site loses its disks with an unconfirmed release, the cluster keeps that hold and the backup does not.
+
 ## Other decisions
 
 | Problem | Choice | Rejected |
@@ -60,7 +62,7 @@ One gap remains: an incremental run does not read the inventory. If a former bra
 
 ## Speed
 
-No target has been shown. These figures are single runs on a shared, loaded machine, with envelopes of one 100 KiB file. They served only to find bottlenecks.
+Each envelope has five steps and one file of 100 KiB, and is open. The first figures are single runs on a shared, loaded machine, and served only to find bottlenecks.
 
 | Run | Result |
 | --- | --- |
@@ -73,3 +75,23 @@ Sixteen times as many envelopes as transfers are therefore in progress. One run 
 The profile also showed a fifth of the client's time in creating each envelope's directory.
 
 Pacing first charged a read its elapsed time. With a round trip of 30 ms that allows a node 66 open envelopes per second, so the charge is now capped by the size of the response.
+
+### On an idle machine
+
+Three runs each with 8,000 envelopes, on 32 vCPUs. The six nodes and the repository share one disk. Rates are in MB/s.
+
+| | Directory | MinIO |
+| --- | --- | --- |
+| The store writes, reads | 471-527, about 15,000 from the page cache | 139-181, 709-802 |
+| Clients fill the cluster | 189-196 | 171-195 |
+| Full run | 244-262 | 115-138 |
+| A run after 1% more envelopes, as a share of it | 5.1-6.0% | 3.4-4.8% |
+| `verify` | 455-502 | 267-302 |
+| Restore | 116-143 | 109-116 |
+| Signers' p99 beside full runs, as a multiple | 1.14, 1.14, 1.17 | 1.09, 1.22, 0.93 |
+
+| Miss | Bottleneck | Change |
+| --- | --- | --- |
+| The 1% run | A run without any change takes 0.15 s: the start of the process, the connections, and the commit of its completion. The 80 envelopes add 0.02 s. | None. The share falls with the size. |
+| The restore | It is a `verify` plus an import. The import alone has the rate at which clients fill the cluster, which writes six copies to the one disk. `verify` used only five cores, with the collector running every few envelopes. | `GOGC=400` under a memory limit. Overlapping the two parts was rejected, because a damaged repository must change nothing. |
+| The signers | The pacing allowed about 2,400 envelopes/s, nearly the unpaced rate. A follower needs that rate at peak load, but a first run does not. | A comparison's reads also pay a budget of their own, at four times the price. Its queue is separate, so that it delays no repair. |
