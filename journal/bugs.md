@@ -46,6 +46,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | Z11 | fixed | `TestPowerCutInIsolationBlocksOnlyPrivateEnvelopes`, `TestRestoredMachinesRepeatNoStepAtEitherSite` | [power-cuts](power-cuts.md) |
 | Z18 | fixed | `TestDiskWithoutFreeInodesCountsAsFull` | [no-free-inodes](bugs/no-free-inodes.md) |
 | Z16, Z17 | fixed | `TestRenewalOfSuppliedAPICertificate`, `TestRenewedCertificatesOutliveTheFirstAuthority` | [scopes-and-expiry](scopes-and-expiry.md) |
+| RL1 | fixed | `TestNodeThatReplacesTheFailedMapLeaderRemovesItWithinTheGracePeriod` | [reference-audit](reference-audit.md#the-replacement-of-the-site-maps-leader) |
 | Z19 | fixed | `TestWaitForAFirstBootstrapNamesAReadOnlyMarker` | [read-only-first-start](bugs/read-only-first-start.md) |
 | Z20 | fixed | `TestLongFeedCursorPassesAProxyThatLimitsTheRequestLine`, `TestFeedTakesItsParametersFromAForm` | [feed-cursors](feed-cursors.md#cursors-longer-than-a-request-line-z20) |
 | Z21 | fixed | `TestCommandsUseHTTPProxy`, `TestReleaseArchiveRunsTheDemo`, `TestRepositoryHasNoDeadLink` | [manual](manual.md#links) |

@@ -54,3 +54,11 @@ New nodes therefore report the checkpoints of comparisons without an absent node
 - A decommission that was requested 170 ms before the first map after a cold start was accepted and then canceled by that map. The leader now refuses such a proposal, and the command repeats it.
 - The tests of TE1 destroyed every copy of about a quarter of their files, and then expected `in_sync`. The release gave it, because nothing had asked for those files. They now upload them again.
 - `TestRemovalOfADeadMergingNodeReportsLoss` removed a node with unmerged steps without a flag. It now needs one.
+
+## The replacement of the site map's leader
+
+A reader who followed the runbook on a new cluster lost a1, added a4, and waited ten minutes for the decommission. It would have taken the grace period of 24 hours. For a2 and a3 it ended within seconds.
+The short path needed the leader of the site map to have seen the node up. But a4 takes a1's position in that group, and with it the leadership, and had never seen a1. **Wrong guess:** that a first start counts as a restart.
+
+Any replica of the site map could be the leader, so the leader now asks them, and one process that has run since before the failure suffices. The answer is neither stored nor passed on, so a rolling restart of all of them still
+means the long wait. Keeping the leadership away from the new node was not built: it would add a rule to every choice of a leader. `TestNodeThatReplacesTheFailedMapLeaderRemovesItWithinTheGracePeriod` covers the case.

@@ -218,7 +218,7 @@ func (f *TenantFlags) selectToken(cluster *clusterfile.File) (string, error) {
 	case tenant == "":
 		return "", fmt.Errorf("--tenant is required: the cluster file has tokens for %q", tenants)
 	case !slices.Contains(tenants, tenant):
-		return "", fmt.Errorf("tenant %q is not in the cluster file, which has tokens for %q", tenant, tenants)
+		return "", fmt.Errorf("tenant %q is not in the cluster file, which has tokens for %q; for another tenant, set $%s or --token-file", tenant, tenants, tokenVariable)
 	}
 	return cluster.Tokens[tenant], nil
 }

@@ -102,6 +102,8 @@ type Manager struct {
 	admissionWait atomic.Pointer[string]
 	// awaitedDisks holds the missing voters of this node's unverified replicas, or nil.
 	awaitedDisks atomic.Pointer[[]ids.NodeID]
+	// observedFailures gives Report.ObservedFailures, and may be nil.
+	observedFailures atomic.Pointer[[]ids.NodeID]
 	// hasForeignMap is set when a node has sent a map of another bootstrap.
 	hasForeignMap atomic.Bool
 

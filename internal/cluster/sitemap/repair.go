@@ -50,6 +50,7 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 		}
 	}
 	input.states = r.queryReplicaStates(ctx, input.current.Version, unstable)
+	r.addObservedFailures(ctx, &input)
 	needsFileEvidence := r.collectFileEvidence(&input)
 	copyingNodes := input.current.getCopyingNodes()
 	input.reports = r.collectReports(ctx, input.upNodes, false)
@@ -76,6 +77,23 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 		return min(timeout, fullNodePollInterval)
 	}
 	return timeout
+}
+
+// addObservedFailures sets wasSeenUp of a vacated node if a replica of the site map has seen it up, since that replica could
+// be the leader. The node that replaces a failed leader becomes the leader, and has never seen it.
+func (r *repairer) addObservedFailures(ctx context.Context, input *repairInput) {
+	unseenNodes := slices.DeleteFunc(input.current.listVacatedNodes(), func(node ids.NodeID) bool {
+		return !slices.Contains(input.expiredNodes, node) || input.downtimes[node].wasSeenUp
+	})
+	if len(unseenNodes) == 0 {
+		return
+	}
+	isObserved := r.collectReports(ctx, input.current.MapGroup.getNodes(), false).observedFailures
+	for _, node := range unseenNodes {
+		down := input.downtimes[node]
+		down.wasSeenUp = isObserved[node]
+		input.downtimes[node] = down
+	}
 }
 
 // collectFileEvidence sets fileEvidence if a query is due, and reports whether a move or a removal depends on it.
@@ -119,6 +137,7 @@ func (r *repairer) selectRemovableNodes(ctx context.Context, input repairInput, 
 func (r *repairer) classifyNodes(input *repairInput) time.Duration {
 	timeout := noTimeout
 	input.downtimes = map[ids.NodeID]downtime{}
+	var observedFailures []ids.NodeID
 	for _, member := range input.current.Members {
 		node := ids.NodeID(member.Node)
 		if r.isUp(node) {
@@ -130,6 +149,9 @@ func (r *repairer) classifyNodes(input *repairInput) time.Duration {
 		if r.downSince[node].IsZero() {
 			r.downSince[node] = time.Now()
 		}
+		if r.wasSeenUp[node] {
+			observedFailures = append(observedFailures, node)
+		}
 		input.downtimes[node] = downtime{r.downSince[node], r.wasSeenUp[node], time.Since(r.downSince[node]) >= r.options.FileGracePeriod}
 		if remaining := r.options.ReplaceAfter - time.Since(r.downSince[node]); remaining > 0 && !slices.Contains(input.roster.Removed, node) {
 			timeout = min(timeout, remaining)
@@ -137,6 +159,7 @@ func (r *repairer) classifyNodes(input *repairInput) time.Duration {
 			input.expiredNodes = append(input.expiredNodes, node)
 		}
 	}
+	r.observedFailures.Store(&observedFailures)
 	return timeout
 }
 

@@ -15,6 +15,7 @@ type reports struct {
 	isFull, hasUnmergedData map[ids.NodeID]bool
 	files                   map[fileReplica]*FileProgressRecord
 	ledGroups               map[uint32]*LedGroup
+	observedFailures        map[ids.NodeID]bool
 	// askedNodes holds the nodes that were up.
 	askedNodes, repliedNodes []ids.NodeID
 }
@@ -25,7 +26,10 @@ type fileReplica struct {
 }
 
 func newReports() reports {
-	return reports{isFull: map[ids.NodeID]bool{}, hasUnmergedData: map[ids.NodeID]bool{}, files: map[fileReplica]*FileProgressRecord{}, ledGroups: map[uint32]*LedGroup{}}
+	return reports{
+		isFull: map[ids.NodeID]bool{}, hasUnmergedData: map[ids.NodeID]bool{}, observedFailures: map[ids.NodeID]bool{},
+		files: map[fileReplica]*FileProgressRecord{}, ledGroups: map[uint32]*LedGroup{},
+	}
 }
 
 func (r reports) addReport(node ids.NodeID, report *Report) {
@@ -33,6 +37,9 @@ func (r reports) addReport(node ids.NodeID, report *Report) {
 		r.isFull[node] = true
 	}
 	r.hasUnmergedData[node] = report.HasUnmergedData
+	for _, failedNode := range report.ObservedFailures {
+		r.observedFailures[ids.NodeID(failedNode)] = true
+	}
 	for _, progress := range report.Files {
 		r.files[fileReplica{ids.FileGroup(progress.Group), node}] = progress
 	}
@@ -108,6 +115,9 @@ func (m *Manager) handleGetReport(ctx context.Context, request *transport.Reques
 		return nil, errNotAdmitted
 	}
 	report := &Report{IsDiskFull: m.options.IsDiskFull != nil && m.options.IsDiskFull()}
+	if nodes := m.observedFailures.Load(); nodes != nil {
+		report.ObservedFailures = convertNodes[uint32](*nodes)
+	}
 	for _, progress := range m.options.GetFileProgress(query.IsComplete) {
 		report.Files = append(report.Files, &FileProgressRecord{
 			Group: uint32(progress.Group), Version: progress.Version, IsCurrent: progress.IsCurrent, CopiedFrom: convertNodes[uint32](progress.CopiedFrom),

@@ -31,6 +31,7 @@ const (
 
 // testSite runs the nodes of site a in one process, on disks in memory that lose unsynced writes in a crash.
 type testSite struct {
+	fileGracePeriod              time.Duration
 	readOnlyMarkerPath           string
 	isPeerSiteLost, hasOpenGrant atomic.Bool
 	recoveries                   map[ids.NodeID]*fakeRecovery
@@ -133,7 +134,7 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 			GetFileProgress: func(bool) []placement.FileProgress { return reportCopiedFiles(node.manager) },
 			IsPeerComplete:  func() bool { return false },
 			CheckFileAudit:  func(time.Time) bool { return s.checkFileAudit(node.manager) },
-			ClusterID:       "test", Members: members, ShardCount: s.shardCount, ReplaceAfter: s.replaceAfter, ReadOnlyMarkerPath: s.readOnlyMarkerPath,
+			ClusterID:       "test", Members: members, ShardCount: s.shardCount, ReplaceAfter: s.replaceAfter, ReadOnlyMarkerPath: s.readOnlyMarkerPath, FileGracePeriod: s.fileGracePeriod,
 		})
 		require.NoError(s.t, err)
 		node.host, err = multiraft.NewHost(multiraft.Options{

@@ -1405,8 +1405,10 @@ type Report struct {
 	IsDiskFull bool `protobuf:"varint,20,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// As in ReplicaStates. Set only in a complete report.
 	HasUnmergedData bool `protobuf:"varint,21,opt,name=has_unmerged_data,json=hasUnmergedData,proto3" json:"has_unmerged_data,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The members that are down, and that this process has seen up.
+	ObservedFailures []uint32 `protobuf:"varint,500,rep,packed,name=observed_failures,json=observedFailures,proto3" json:"observed_failures,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1465,6 +1467,13 @@ func (x *Report) GetHasUnmergedData() bool {
 		return x.HasUnmergedData
 	}
 	return false
+}
+
+func (x *Report) GetObservedFailures() []uint32 {
+	if x != nil {
+		return x.ObservedFailures
+	}
+	return nil
 }
 
 // FileProgressRecord is a placement.FileProgress.
@@ -1821,14 +1830,15 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\vquarantined\x18\x1f \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\vquarantined\"0\n" +
 	"\rReportRequest\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
-	"isComplete\"\xba\x02\n" +
+	"isComplete\"\xe8\x02\n" +
 	"\x06Report\x12<\n" +
 	"\x05files\x18\x01 \x03(\v2&.serafin.sitemap.v1.FileProgressRecordR\x05files\x12H\n" +
 	"\n" +
 	"led_groups\x18\x02 \x03(\v2).serafin.sitemap.v1.Report.LedGroupsEntryR\tledGroups\x12 \n" +
 	"\fis_disk_full\x18\x14 \x01(\bR\n" +
 	"isDiskFull\x12*\n" +
-	"\x11has_unmerged_data\x18\x15 \x01(\bR\x0fhasUnmergedData\x1aZ\n" +
+	"\x11has_unmerged_data\x18\x15 \x01(\bR\x0fhasUnmergedData\x12,\n" +
+	"\x11observed_failures\x18\xf4\x03 \x03(\rR\x10observedFailures\x1aZ\n" +
 	"\x0eLedGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.serafin.sitemap.v1.LedGroupR\x05value:\x028\x01\"\xb5\x01\n" +

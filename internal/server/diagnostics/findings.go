@@ -124,7 +124,7 @@ func (l *findingList) addNodeFindings(site *SiteReport) {
 		}
 	}
 	if len(downNodes) > 0 {
-		l.addFinding(SeverityWarning, "node_down", "Start the node, on an empty data directory if its disk is lost.", "Down at site %s: %s.", site.Site, strings.Join(downNodes, ", "))
+		l.addFinding(SeverityWarning, "node_down", "Start the node, on an empty data directory if its disk is lost. If the machine is lost, add another and decommission this one.", "Down at site %s: %s.", site.Site, strings.Join(downNodes, ", "))
 	}
 	if names := site.listNodes(NodeUnknown); len(names) > 0 {
 		l.addFinding(SeverityWarning, "node_unresponsive", "Repeat the query. If this lasts, check the load and the disk of the machine.",
@@ -186,7 +186,7 @@ func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 			"%d shards at site %s would stop with one rack.", site.SingleRackGroups, site.Site)
 	}
 	if site.UnderReplicated > 0 {
-		l.addFinding(SeverityWarning, "under_replicated", "Repair runs by itself. Stop no further node of the site until it ends.",
+		l.addFinding(SeverityWarning, "under_replicated", "Repair runs by itself while three nodes of the site are up. Stop no further node of the site until it ends.",
 			"%d shards and file groups have fewer than three current copies at site %s.", site.UnderReplicated, site.Site)
 	}
 }
