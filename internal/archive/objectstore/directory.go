@@ -98,7 +98,9 @@ func (s *directoryStore) syncParents(key string) error {
 // ignoreAbsence returns nil for the error of a missing path, unless the root is missing too.
 func (s *directoryStore) ignoreAbsence(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		_, err = os.Stat(s.root)
+		if _, err = os.Stat(s.root); err != nil {
+			return fmt.Errorf("the store's directory must exist and be mounted: %w", err)
+		}
 	}
 	return err
 }
@@ -108,10 +110,13 @@ func (s *directoryStore) openFile(ctx context.Context, key string) (*os.File, er
 		return nil, err
 	}
 	file, err := os.Open(s.getPath(key))
-	if err != nil && s.ignoreAbsence(err) == nil {
-		return nil, fmt.Errorf("%w: %s", ErrNotFound, s.getPath(key))
+	if err == nil {
+		return file, nil
 	}
-	return file, err
+	if err := s.ignoreAbsence(err); err != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%w: %s", ErrNotFound, s.getPath(key))
 }
 
 func (s *directoryStore) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
