@@ -58,6 +58,14 @@ class Faults:
     def audit_recent_files(self, site):
         audit_site(self.model, site, list(self.model.envelopes.values())[-200:], is_in_sync=False)
 
+    @contextlib.contextmanager
+    def record_isolation(self):
+        """The body runs while the sites are certainly apart. The margin lets the messages in transit arrive."""
+        interval = Interval(get_time() + 1)
+        self.model.isolation_intervals.append(interval)
+        yield
+        interval.end = get_time()
+
     def fail_nodes(self, site):
         """Fails as many nodes as a site must tolerate, and pauses one at the other site."""
         nodes = self.cluster.list_nodes(site)
@@ -78,8 +86,9 @@ class Faults:
             self.inject_faults("hold bulk")
             self.sleep_randomly(1, 3)
         self.inject_faults(f"kill {site}", "heal")
-        self.audit_recent_files(get_peer(site))
-        self.sleep_randomly()
+        with self.record_isolation():
+            self.audit_recent_files(get_peer(site))
+            self.sleep_randomly()
         self.inject_faults(f"start {site}")
 
     def pause_site(self, site):
@@ -92,7 +101,8 @@ class Faults:
         self.inject_faults(f"cut {site} {get_peer(site)}" + self.generator.choice(["", "", " --one-way"]))
         if self.generator.random() < 0.4:
             self.inject_faults(f"cut {site} witness")
-        self.sleep_randomly(4, 9)
+        with self.record_isolation():
+            self.sleep_randomly(4, 9)
         self.inject_faults("heal")
         self.sleep_randomly(0, 2)
         self.kill_site(site)

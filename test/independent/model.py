@@ -127,6 +127,11 @@ class Model:
         self.has_old_nodes = False
         # party_matches has each pair of an address and an envelope id that a list has returned.
         self.party_matches = set()
+        # The sites cannot exchange a message in each of these intervals.
+        self.isolation_intervals = []
+        self.reload_public_keys()
+
+    def reload_public_keys(self):
         self.public_keys = {key["kid"]: key for key in self.send_until_final(None, "GET", "/v1/keys").json["keys"]}
 
     def send_request(self, *arguments, **options):
@@ -149,6 +154,9 @@ class Model:
 
     def may_be_lost(self, reply):
         return any(interval.overlaps_reply(reply) for interval in self.loss_intervals)
+
+    def is_isolated(self, reply):
+        return any(interval.start < reply.start and reply.end < interval.end for interval in self.isolation_intervals)
 
     def get_envelope(self, envelope_id):
         return self.envelopes.get(envelope_id) or self.envelopes.setdefault(envelope_id, Envelope(envelope_id))
@@ -186,6 +194,8 @@ class Model:
         self.require_condition(record["id"] == envelope.id and not error, "invalid_record", envelope.id, error, reply)
         for step in record["steps"]:
             self.observe_step(envelope, step["version"], reply, step["hash"], list_step_files(step))
+            if step["type"] == "expire":
+                continue
             write = self.writes.get((step.get("metadata") or {}).get("request"))
             is_requested = write and write.envelope_id in (None, envelope.id) and list_step_files(step) == write.files
             is_requested = is_requested and (step["type"], step.get("party_id")) == (write.get_step_type(), write.body.get("party_id"))
@@ -203,6 +213,7 @@ class Model:
         envelope = self.get_envelope(receipt["envelope_id"])
         is_two_site = receipt["durability"] == "two_site"
         self.findings.coverage[f"receipts_{receipt['durability']}"] += 1
+        self.require_condition(not (is_two_site and self.is_isolated(reply)), "two_site_without_other_site", write, reply)
         if write.receipt and not write.may_be_lost:
             is_equal = all(receipt[name] == write.receipt[name] for name in ("envelope_id", "version", "status", "step_hash"))
             self.require_condition(is_equal, "repeat_has_another_receipt", write, reply)
@@ -394,6 +405,7 @@ class Model:
         self.findings.coverage[f"hold_{reply.status}"] += 1
         if reply.status == 204:
             hold.acknowledged_at = reply.end
+            self.require_condition(not self.is_isolated(reply), "hold_without_other_site", envelope.id, reply)
         elif reply.status == 410:
             self.observe_purge(envelope, reply)
         elif reply.is_final:

@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import json
+from datetime import datetime
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
@@ -52,14 +53,17 @@ def find_transition_error(record):
     status = "sent"
     for step in record["steps"][1:]:
         step_type = step["type"]
-        allowed_types = {"sent": ("view", "sign", "decline", "void", "reassign"), "awaiting_seal": ("view", "seal", "void")}.get(status, ())
+        allowed_types = {"sent": ("view", "sign", "decline", "void", "reassign", "expire"), "awaiting_seal": ("view", "seal", "void")}.get(status, ())
         if step_type not in allowed_types or step_type in ("sign", "decline", "reassign") and step["party_id"] not in pending_ids:
             return f"step {step['version']} of type {step_type} is invalid in status {status}"
+        is_overdue = "expires_at" in first_step and datetime.fromisoformat(step["time"]) >= datetime.fromisoformat(first_step["expires_at"])
+        if status == "sent" and is_overdue != (step_type == "expire"):
+            return f"step {step['version']} of type {step_type} is on the wrong side of expires_at"
         if step_type == "sign":
             pending_ids.remove(step["party_id"])
             if not pending_ids:
                 status = "awaiting_seal" if first_step.get("seal_mode") == "manual" else "completed"
-        status = {"decline": "declined", "void": "voided", "seal": "completed"}.get(step_type, status)
+        status = {"decline": "declined", "void": "voided", "seal": "completed", "expire": "expired"}.get(step_type, status)
     return None if status == record["status"] else f"the steps lead to status {status}, not {record['status']}"
 
 

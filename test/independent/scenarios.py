@@ -1,6 +1,7 @@
 """The scenarios. Each starts its own clusters."""
 
 import copy
+import json
 import math
 import os
 import random
@@ -8,13 +9,15 @@ import shutil
 import subprocess
 import threading
 import time
+import zipfile
 
 from applications import ApplicationWorkload
 from audit import audit_each_site_alone, audit_history, audit_site, check_erasure, check_party_lists, check_processes, get_tenant, read_final_records, wait_until_healthy
 from cluster import SITES, Cluster, ObjectStore, get_time, run_parallel, stop_process, wait_until
 from custody import check_quota, check_retention_period, check_scopes, race_policy_and_purges, set_policy
 from faults import ARCHIVE_FAULTS, DISASTERS, MACHINE_FAULTS, MEMBER_FAULTS, Faults, replace_directory
-from model import Findings, Model, Protection
+from model import Findings, KnownStep, Model, Protection
+from records import compute_hash, find_chain_error, list_record_files
 from workload import FeedConsumer, Workload
 
 CLEANUP_FLAGS = ["--file-grace-period", "2s", "--gc-interval", "500ms"]
@@ -182,6 +185,15 @@ def check_restored_envelope(source, restored, envelope, backup_start):
     source.findings.coverage["restored_envelopes"] += 1
 
 
+def check_export(model, envelope, path):
+    with zipfile.ZipFile(path) as export:
+        record = json.loads(export.read("record.json"))
+        file_hashes = {compute_hash(export.read(name)) for name in export.namelist() if name.startswith("files/")}
+    is_known_chain = all(envelope.steps[step["version"]].hash in (None, step["hash"]) for step in record["steps"])
+    model.require_condition(is_known_chain and not find_chain_error(record) and file_hashes == list_record_files(record), "export_differs", envelope.id)
+    model.findings.coverage["exports_of_purged_envelopes"] += 1
+
+
 def check_backup(run):
     """A backup to S3 under load and faults, with archives on S3, is restored into a cluster of another size."""
     store, cluster = ObjectStore(f"{run.directory}/s3"), run.start_cluster("source", *CLEANUP_FLAGS)
@@ -202,6 +214,10 @@ def check_backup(run):
         for site in SITES:
             require_success("archive", "attach", site, "--cluster", cluster.cluster_file, "--location", f"s3://bucket/{site}", "--archive-after", "0s", "--evict", *credentials)
         faults.run_episodes(run.options.faults or MACHINE_FAULTS, run.scale_duration(70))
+        workload.stop_load()  # A rotation ends the download links.
+        require_success("keys", "rotate-seal-key", "--dir", cluster.directory)
+        model.reload_public_keys()
+        workload.start_load(10, 0.08)
         store.kill_server()
         run.findings.faults["kill_object_store"] += 1
         time.sleep(6)
@@ -216,11 +232,19 @@ def check_backup(run):
     require_success("backup", "run", *repository, "--dir", cluster.directory)
     audit_history(workload)
     require_success("backup", "unlock", *repository)
+    purged = next(envelope for envelope in model.finished if 5 < envelope.purged_at - envelope.steps.get(1, KnownStep(math.inf)).seen_at < math.inf)
+    export_path = f"{run.directory}/purged.zip"
+    if cluster.run_command("backup", "export", *repository, "--envelope", purged.id, "--output", export_path).returncode == 0:
+        check_export(model, purged, export_path)
     require_success("backup", "prune", *repository, "--dir", cluster.directory, "--keep-purged", "0s")
     cluster.stop_cluster()
     require_success("backup", "verify", *repository)
 
     target = run.start_cluster("target", "--nodes-per-site", "4", "--shards", "7", *EVICTION_FLAGS)
+    sealed = next(envelope for envelope in model.finished if envelope.seal and envelope.get_earliest_purge_time() == math.inf)
+    require_success("backup", "restore", *repository, "--dir", target.directory, "--envelope", sealed.id)
+    reply = target.send_until_final(None, "GET", f"/v1/envelopes/{sealed.id}")
+    model.require_condition(sealed.seal == reply.json.get("seal"), "restore_lacks_envelope", sealed.id, reply)
     restore = ["backup", "restore", *repository, "--dir", target.directory, "--all", "--confirm-data-loss"]
     interrupted = subprocess.Popen([cluster.program, *restore], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     wait_until(lambda: target.get_site_status("a").get("files_stored", 0) > 150 or interrupted.poll() is not None, 90, interval=0.05)

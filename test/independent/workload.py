@@ -1,6 +1,7 @@
 """The concurrent clients of a tenant, and its feed consumer."""
 
 import collections
+import datetime
 import math
 import random
 import threading
@@ -58,7 +59,7 @@ class Workload:
 
     DEFAULT_TASKS = {
         "finish_envelope": 26, "reference_old_file": 18, "send_bulk": 1.5, "download_old_file": 16, "read_old_envelope": 12,
-        "race_actions": 4, "repeat_write": 5, "purge_old_envelope": 4, "list_by_external_id": 2, "read_as_other_tenant": 2, "continue_open_envelope": 4,
+        "race_actions": 4, "repeat_write": 5, "purge_old_envelope": 4, "list_by_external_id": 2, "read_as_other_tenant": 2, "continue_open_envelope": 4, "race_expiry": 2,
     }  # fmt: skip
 
     def __init__(self, model):
@@ -174,6 +175,14 @@ class Workload:
             writes = [model.build_action(envelope, name, party_id=party) for name, party in [("sign", "p1"), ("sign", "p1"), ("sign", "p2"), ("void", None)]]
             run_parallel(lambda index: model.send_write(writes[index % 4], SITES[(index + index // 4) % 2]), range(5))
             model.read_envelope(envelope)
+
+    def race_expiry(self):
+        expiry_time = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=random.uniform(0, 0.3))
+        envelope, document = self.create_envelope(expires_at=expiry_time.isoformat())
+        if envelope and not self.sign_envelope(envelope, document) and self.model.read_envelope(envelope).json.get("status") == "expired":
+            envelope.status = "expired"
+            self.model.finished.append(envelope)
+            self.model.findings.coverage["expiries"] += 1
 
     def repeat_write(self):
         write = random.choice(list(self.model.writes.values())[-random.choice([50, 100000]) :])
