@@ -171,8 +171,8 @@ def check_processes(cluster, findings):
             findings.require_condition("process exited" not in line, "process_exited", line)
     for path in glob.glob(f"{cluster.directory}/logs/*.log"):
         with open(path, errors="replace") as file:
-            match = re.search("^(panic|fatal error): .*", file.read(), re.MULTILINE)
-        findings.require_condition(not match, "process_panicked", path, match and match[0])
+            match = re.search("^(panic|fatal error): .*|.*has computed another state.*", file.read(), re.MULTILINE)
+        findings.require_condition(not match, "panic_or_diverged_replica", path, match and match[0])
     for name, site in cluster.get_operator_status().items():
         findings.require_condition(not site.get("files_lost"), "files_reported_lost", name, site.get("files_lost"))
         findings.coverage["unknown_bundles"] += (site.get("archive") or {}).get("unknown_bundles", 0)

@@ -120,7 +120,7 @@ def check_upgrade(run):
     """Release 0.2 is upgraded node by node under load. Its envelopes are then archived, evicted and erased."""
     server = f"{run.directory}/server"
     install_program(run.options.previous_program, server)
-    cluster = run.start_cluster("cluster", "--nodes-per-site", "4", *CLEANUP_FLAGS, server=server)
+    cluster = run.start_cluster("cluster", "--nodes-per-site", "7", "--shards", "12", *CLEANUP_FLAGS, server=server)
     model, workload, faults = run.create_clients(cluster)
     workload.task_weights, model.has_old_nodes = {**Workload.DEFAULT_TASKS, "list_by_party_email": 25}, True
     cluster.tokens["read"] = cluster.issue_token("demo", "read")
@@ -134,15 +134,17 @@ def check_upgrade(run):
         install_program(run.options.program, server)
         cluster.inject_faults(f"stop {name}", f"start {name}")
         run.findings.faults["upgrade_process"] += 1
-        wait_until_healthy(cluster)
+        if index < len(names) - 1:
+            wait_until_healthy(cluster)
         if index == len(names) // 2:
             for node in cluster.ports:
                 reply = model.send_request(node, "DELETE", f"/v1/envelopes/{model.finished[0].id}", tenant="read")
                 model.require_condition(reply.status in (401, 403) or not reply.is_final, "scope_not_enforced", reply)
+            time.sleep(run.scale_duration(20))
             for site in SITES:  # A pause, unlike a restart, keeps each node's program.
                 faults.run_episode("pause_site", site)
     model.require_condition(wait_until(lambda: "Cluster version 5\n" in cluster.describe_status(), 60), "version_stays_4", cluster.describe_status())
-    time.sleep(3)
+    faults.run_episode("kill_site")  # This interrupts the backfills, and the growth to five replicas.
     upgraded_at = get_time()
     reply = model.send_until_final(None, "PUT", f"/v1/envelopes/{model.finished[0].id}/holds/case")
     model.require_condition(reply.status == 403, "old_token_places_hold", reply)

@@ -60,6 +60,7 @@ class Workload:
     DEFAULT_TASKS = {
         "finish_envelope": 26, "reference_old_file": 18, "send_bulk": 1.5, "download_old_file": 16, "read_old_envelope": 12,
         "race_actions": 4, "repeat_write": 5, "purge_old_envelope": 4, "list_by_external_id": 2, "read_as_other_tenant": 2, "continue_open_envelope": 4, "race_expiry": 2,
+        "run_random_steps": 10,
     }  # fmt: skip
 
     def __init__(self, model):
@@ -110,7 +111,8 @@ class Workload:
     def create_envelope(self, site=None, signer_count=1, **options):
         model = self.model
         document = model.generate_file()
-        write = model.build_create([document], [document], [pick_email() for _ in range(signer_count)], **options)
+        emails = [pick_email()] * signer_count if random.random() < 0.3 else [pick_email() for _ in range(signer_count)]
+        write = model.build_create([document], [document], emails, **options)
         return model.send_write(write, site), document
 
     def sign_envelope(self, envelope, document, site=None):
@@ -175,6 +177,21 @@ class Workload:
             writes = [model.build_action(envelope, name, party_id=party) for name, party in [("sign", "p1"), ("sign", "p1"), ("sign", "p2"), ("void", None)]]
             run_parallel(lambda index: model.send_write(writes[index % 4], SITES[(index + index // 4) % 2]), range(5))
             model.read_envelope(envelope)
+
+    def run_random_steps(self):
+        """Covers rare shapes of envelopes, on which the replicas of two releases must agree too."""
+        model, signer_count = self.model, random.randint(1, 4)
+        options = random.choice([{}, {}, {"seal_mode": "manual"}, {"expires_at": "2020-01-01T00:00:00Z"}, {"expires_at": "2090-01-01T00:00:00.5Z"}])
+        envelope, document = self.create_envelope(signer_count=signer_count, **options)
+        for _ in range(random.randint(1, 6) if envelope else 0):
+            action_type = random.choice(["view", "sign", "sign", "sign", "reassign", "reassign", "decline", "void"])
+            members = {"email": random.choice([pick_email(), EMAILS[0]]), **random.choice([{}, {"name": "Ada"}])} if action_type == "reassign" else {}
+            files = random.choice([[], [], [document], [document, document]])
+            write = model.build_action(envelope, action_type, files, party_id=f"p{random.randint(1, signer_count)}", **members)
+            if not model.send_write(write) or envelope.status:
+                return
+            if write.receipt["status"] == "awaiting_seal":
+                return model.send_write(model.build_action(envelope, "seal", [document]))
 
     def race_expiry(self):
         expiry_time = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=random.uniform(0, 0.3))
