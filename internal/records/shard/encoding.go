@@ -83,7 +83,10 @@ const (
 )
 
 // seededPrefixes holds, in order, the rows that are equal at both sites. A snapshot for the peer copies them.
-var seededPrefixes = []byte{prefixCustody, prefixCustodyChange, prefixEnvelopeCount, prefixFileRank, prefixCheckpoint, prefixExpiry, prefixStep, prefixReference, prefixFeed, prefixList, prefixFork, prefixBranch, prefixTakeover, prefixVoidedCreate}
+var seededPrefixes = slices.Concat([]byte{prefixCustody, prefixCustodyChange, prefixEnvelopeCount, prefixFileRank}, version4SeededPrefixes)
+
+// version4SeededPrefixes holds those that exist before clusterversion.ExtendedRules.
+var version4SeededPrefixes = []byte{prefixCheckpoint, prefixExpiry, prefixStep, prefixReference, prefixFeed, prefixList, prefixFork, prefixBranch, prefixTakeover, prefixVoidedCreate}
 
 var headerKey = []byte{prefixHeader}
 
