@@ -26,7 +26,8 @@ func joinEnvelopeKey(tenant ids.Tenant, suffix []byte) (key ids.EnvelopeKey) {
 
 // indexEntries describes the list rows and the expiry row of an envelope.
 type indexEntries struct {
-	// terms and partyTerms are sorted and distinct.
+	// terms and partyTerms are sorted. They keep duplicates, because release 0.2 deletes a row once per
+	// duplicate, and the effects hash counts each deletion.
 	terms, partyTerms      []envelope.Term
 	status                 envelope.Status
 	createTime, expiryTime int64
@@ -35,9 +36,9 @@ type indexEntries struct {
 
 func compareTerms(a, b envelope.Term) int { return bytes.Compare(a[:], b[:]) }
 
-func sortDistinctTerms(terms []envelope.Term) []envelope.Term {
+func sortTerms(terms []envelope.Term) []envelope.Term {
 	slices.SortFunc(terms, compareTerms)
-	return slices.Compact(terms)
+	return terms
 }
 
 func containsTerm(sortedTerms []envelope.Term, term envelope.Term) bool {
@@ -49,7 +50,7 @@ func containsTerm(sortedTerms []envelope.Term, term envelope.Term) bool {
 func (e *indexEntries) loadEntries(source *history) {
 	*e = indexEntries{terms: e.terms[:0], partyTerms: e.partyTerms[:0]}
 	if state := &source.state; !source.isPurgeOrdered() {
-		e.terms, e.partyTerms = sortDistinctTerms(state.AppendTerms(e.terms)), sortDistinctTerms(state.AppendPartyTerms(e.partyTerms))
+		e.terms, e.partyTerms = sortTerms(state.AppendTerms(e.terms)), sortTerms(state.AppendPartyTerms(e.partyTerms))
 		e.status, e.birthPosition = state.GetStatus(), source.getBirth().Position
 		e.createTime, e.expiryTime = state.GetCreateTime(), state.GetExpiryTime()
 	}
@@ -153,10 +154,10 @@ func (m *machine) replaceListRows(key ids.EnvelopeKey, oldTerms, newTerms []enve
 	m.insertListRows(key, newTerms, oldTerms)
 }
 
-// insertListRows takes terms of m.buffers.after, and omits those in storedTerms.
+// insertListRows takes terms of m.buffers.after, and omits duplicates and those in storedTerms.
 func (m *machine) insertListRows(key ids.EnvelopeKey, terms, storedTerms []envelope.Term) {
-	for _, term := range terms {
-		if !containsTerm(storedTerms, term) {
+	for index, term := range terms {
+		if (index == 0 || term != terms[index-1]) && !containsTerm(storedTerms, term) {
 			m.batch.Insert(m.buffers.makeListKey(key, term, &m.buffers.after), nil)
 		}
 	}
