@@ -66,3 +66,107 @@ Single runs; "after" has the heap limit of a machine with 2 GiB.
 - **A fixed, tight target whenever a light tenant is present** (`82b7d18`). Its median fell from 224 to 84 ms and the greedy tenant lost 13%, but a load
   that is slower than the target by itself would have stayed throttled. The loss is now bounded at 20%.
 - **That reading the body is progress.** After a wait in the queue it restarted the timeout, and `serafin check` found silences of 5 s.
+
+## Limits and timeouts in release 0.3
+
+### Protocol versions
+
+A node serves HTTP/1.0 and HTTP/1.1, and with TLS also HTTP/2. HTTP/1.1 with persistent connections costs the node the least CPU.
+An HTTP/2 connection carries up to 250 requests, each of which uploads at most 256 KiB per round trip.
+A client that disconnects does not cancel its write, which may still take effect. Only a create or bulk send with an `Idempotency-Key` gets 503
+if the client has closed its side of the connection before it starts, or the node has by then read the reset of its HTTP/2 stream.
+Without TLS, a body of a stated length up to 32 KiB is exempt for 0.5 s.
+Paths are not normalized: `//v1/keys` and `/v1/keys/` are 404.
+
+### Limits
+
+Past one of these limits the answer is 413.
+
+| Item | Limit |
+| --- | --- |
+| File | 256 MiB |
+| JSON body | 1 MiB |
+| Bulk send | 64 MiB and 100,000 rows; 1 MiB for a row together with the shared members. Every row stores those, so they may have 4 KiB plus 64 MiB divided by the number of rows. |
+| Parties | 100 per envelope |
+| Files | 500 per envelope, counting documents and every file entry of every action; with `seal_mode` `manual`, 499 before the seal |
+| Steps | 2,000 per envelope; `view` and `reassign` only up to version 1,800 and 128 MiB of steps, so that signing can finish |
+| Metadata | 50 entries per step, after merging in a bulk send; 1,024 bytes for each key and each value |
+
+A party id and an `Idempotency-Key` have 1 to 255 characters (otherwise 400).
+
+Past one of these limits a node answers 429 at once. A tenant's share shrinks with the free capacity, so room remains for the
+others. Operators and the routes that need no token are exempt.
+
+| Resource per node | Limit | Share of a single tenant |
+| --- | --- | --- |
+| Memory for bodies, records, pages and file buffers | A quarter of the [node's memory](../docs/deployment.md), at most 1 GiB | Half each for downloads, uploads over 1 MiB, and bulk sends; more for signing |
+| Concurrent requests | 8,192, or 5/8 of the connections if that is less | The same |
+| Concurrent long polls, which do not count as requests | 1,152, or a quarter of the connections if that is less | 1,024 |
+| Concurrent bulk sends and bulk voids | 36 | 32 |
+
+A node keeps one connection per 64 KiB of that memory, and at most half of `RLIMIT_NOFILE`. For each further one it closes those
+that have been idle longest.
+
+### Overload
+
+While the link between the sites, the processors or the disks are saturated, a request waits for its turn before its body is read.
+The tenant with the least recent use goes first, and within a tenant, steps without files and reads of records, then new files, then downloads, lists and bulk sends.
+
+| Situation at one node | Effect |
+| --- | --- |
+| The queue does not keep growing, as after a burst or a failover, or with a fixed number of clients | 429 only once the tenant's requests wait for 2 s |
+| The queue has kept growing for about a second, or persists while a neighbouring node refuses | The heaviest tenants get 429 for their queued requests, and then at once for whatever would wait long: creates before the steps of existing envelopes |
+
+The link counts as saturated when its round trip is 25 ms above the minimum of the last 10 to 20 s, so a longer route slows files
+for that time. Processors and disks do when the median write takes over two round trips plus 50 ms; a node then still runs 1,280 small
+requests (640 while it refuses) or 12 files of 400 KB at once. Heavy tenants give up a further fifth of their throughput while a light one uses the node.
+A link that is blocked, as before a failover, also causes 429 for requests that wait for it for 2 s.
+A create or an action with over 8 KiB of JSON also waits for earlier ones to cross the link. After 2 s it gets 429 if the link is
+saturated or 5 MiB of them were ahead of it. If the body is multipart, chunked or slow, that wait follows its read.
+The 2 s include its waits in other queues.
+A refusal costs CPU too, so clients should wait for `Retry-After`.
+
+### Rates of one tenant
+
+A tenant can exceed these rates at a node until a create or an action of another tenant there takes over 1.2 times the usual p99, or over 300 ms.
+The node then holds the tenant to them, and raises them again as those steps become fast. A request waits for its turn, or gets 429 at once if that would take over 1 s.
+A transfer that has begun only slows down. A page counts with its `limit` until it ends, but the unused part of that limit starts no throttling.
+
+| Requests | Per second | Added by each of the tenant's creates and actions |
+| --- | --- | --- |
+| Lists, feed reads and downloads of unknown files | 5,000 rows. Each also counts one row per shard and eight per node of the site: once for the feed, twice for a file, three times for a list. | 4 rows |
+| Downloads | 32 MiB | 2 MiB |
+| Uploads, and multipart bodies over 1 MiB or of unknown length | 8 MiB | 1 MiB |
+
+A node sees only its own requests, so spread all tenants over all nodes. The rate ends 3 s after the last step of another tenant.
+
+### Timeouts
+
+| Condition | Time | Result |
+| --- | --- | --- |
+| Neither the store nor the request body makes progress, apart from the wait of a long poll | 3.8 s, including up to 2.8 s before a busy node reads the request | 503 with reason `timeout`; a download that has begun is aborted |
+| A download needs a file over 1 MiB that is still crossing from the other site | 3 s | 503 with reason `file_unavailable`; the transfer continues |
+| The request header is incomplete | 10 s | the connection is closed |
+| The client does not take the next 512 KiB of a response | 60 s | the connection is closed |
+| The connection is idle | 10 min | the connection is closed |
+
+Each answer has a [request id and a timing](../docs/monitoring.md#slow-requests). Bulk sends, lists and feed reads take turns by tenant on each node. A bulk send
+that cannot begin within 1 s gets 429, and the others after 2 s. A node reads records over 512 KiB at 256 MiB/s in all.
+A page of a list or of the feed ends after about 8 MiB. For a tenant's pages, a shard reads envelopes over 4 MiB at 128 MiB/s.
+
+There is no limit on total duration. Errors are problem documents, except for requests that are not valid HTTP or have
+more than 64 KiB of request line and headers (414, 431): those get a plain-text answer. With over 614 shards that limit is 16 KiB plus 80 bytes per shard.
+
+### Deadline of an operator's request
+
+An operator's write gets 503 if it has waited at the node's machine for 5 s, as at a paused node, or if its sender has closed the connection, even for writing only.
+The node cannot see how long a proxy has held a request. The command line and the Go client cover that too as follows, and other programs can do the same:
+
+1. Send the request with `Serafin-Deadline: request`. The node does not run it, and answers 400 with a `Serafin-Deadline` that is 5 s ahead on its own clock.
+2. Repeat the request with that header. After the deadline it gets 503.
+3. If no answer of the node arrives, wait 5 s before the next command.
+
+`site recover`, `declare-destroyed` and the release of damaged replicas also do nothing at another node that they reach over 3 s late.
+
+A change of the mode or the members that got 503 takes no effect afterwards, unless the reason is `outcome_unknown`: the site map then lost its quorum
+while it stored the change, or a part of the command has taken effect. Repeat or reverse the command until that succeeds. A command never takes effect after a later one that has succeeded.

@@ -63,3 +63,71 @@ The two targets, 500 envelopes/s and 1.1 times the p99, do not both hold on one 
 
 The first version listed an envelope's prefix before each write, in case a bundle had survived. It now does so only if the shard owes files, the envelope had a locator, or the
 direct attempt has failed. That gain was not measured by itself.
+
+## All rules in release 0.3
+
+### Archiving
+
+The leader of a shard (`internal/store/archiver`) takes due envelopes from an index, 64 at a time. For each it reads the files from this site or else from the other, and writes
+`SHARD/ENVELOPE_KEY/VERSION-STEP_HASH-BUNDLE_SHA256`. One command then commits their *locators*, the rows that name a bundle and its files, and queues the files for [cleanup](../docs/files.md#cleanup).
+An envelope waits until its step 1 is final, because no purge would erase the bundle of a voided one.
+A node runs one batch at a time, within its [background budget](../docs/files.md#background-budget). A backlog also yields to requests, and to a machine that is over 60% busy.
+
+A bundle leaves out a lost file, and a file that another envelope of the shard lists unless it is a prefix of one in the bundle. Such files stay hot.
+A locator is replaced only by one whose bundle contains all its files that the envelope still lists.
+
+### Reading
+
+| Request | If a file has no hot copy |
+| --- | --- |
+| Download | It is read from this site's bundle, verified per MiB, and not stored. After a failure or 500 ms, the other site is asked too |
+| The same, without `?envelope=ID` | One batched call per node finds the locator first. At most 1,024 downloads per node wait for that; further ones get 429 |
+| Record read | The file is verified in this site's bundle. If that fails, it is promoted |
+| New reference, repeated signature, gate | The file is *promoted* to the hot tier: from the other site's hot tier, else from this site's archive, else from the other's |
+
+If no archive delivers the file, the answer is 503 and no loss is reported. Only the gate lets such a file pass, as owed. An archive lacks a file only if no shard has a
+locator for it, or if the locator is marked as damaged and the read fails too.
+
+### Eviction
+
+A shard *needs a file hot* unless its only reference is one terminal, unforked envelope whose undamaged bundle contains it. A [cleanup round](../docs/files.md#cleanup) evicts a file if:
+
+1. Both sites have an archive and `--evict`, and no shard of either needs the file hot.
+2. The leader of each shard that lists it has read the bundle past the page cache and verified its SHA-256, between two matches of `identity`.
+3. All rules for a delete hold, including the grace period.
+
+So the hot copies go in the first round after both the archiving and `--file-grace-period`. A failure postpones the file by one grace period. The
+[audit of references](../docs/files.md#audit-of-references) queues any archived file that is still hot, and starts when `--evict` changes.
+
+### Audit, scrub and repair
+
+| Check | Schedule | Finds |
+| --- | --- | --- |
+| Audit: lists each shard's objects | Weekly, or four times within `erase_within`. Now: `serafin archive audit SITE --dir DIR` | Missing and truncated bundles, and those of purged or unknown envelopes |
+| Scrub: reads and hashes each bundle | 8 MiB/s per node, at most one pass in 30 days. Now, without that cap: `serafin archive audit SITE --dir DIR --scrub` | Any damage |
+
+Both survive restarts. The locator of a missing or damaged bundle is marked: it justifies no eviction, and its files become owed, so the site is not `in_sync`.
+The bundle is written again from its intact parts, hot copies or the other site, and is read until then. A bundle of an unknown envelope is kept and reported.
+
+### Erasure
+
+A purge's tombstone deletes the locator and queues the erasure of all the envelope's bundles, with their object versions and unfinished uploads. The queue is replicated, and is normally empty
+after a few seconds. A locator that arrives after the tombstone queues the erasure again, and the audit finds a later write. A replaced archive is no longer erased: delete it yourself.
+
+### Rebuilding a site
+
+Locators never cross the link. A [rebuilt](../docs/runbook.md#rebuild) site owes every file, and settles those of a terminal envelope as follows.
+
+| Its archive | Result |
+| --- | --- |
+| Has an intact bundle | The bundle is verified and gets a locator. No file crosses the link |
+| Has none, and the envelope is due | The files go from the other site into a new bundle, past the hot tier |
+| Has none, and the envelope is not due | The files are fetched into the hot tier |
+| Fails, or is not attached again | Only the other site's hot files are fetched. The rest stay owed |
+
+Each site records the id of the other's archive, so a wiped site knows that it had one, and reports `archive_awaited`.
+
+`serafin site declare-destroyed` removes the steps whose owed files the surviving site lacks. If such files exist, it answers 503 while the archive fails or is awaited, and until
+all shards have searched the archive for their owed envelopes. A file in any bundle counts as present. A file in a damaged bundle is [lost](../docs/runbook.md#lost-file), and removes no step.
+
+A site that owes the files of a damaged bundle does not seed a wiped peer. Declare the peer destroyed: it is then seeded, and its archive repairs the bundle.

@@ -51,3 +51,24 @@ A second reading, and the random fault schedules with a pass every 6 s, found th
 `test/virtual/erasure_test.go` searches every disk for random markers: on an idle cluster at the deadline, when the status first reports the erasure, behind a dead node,
 after a restored disk, and with an unattached archive. `TestErasureAndBackupUnderRandomFaults` marks every text and file of signatures, bulk sends and imports, and also searches the archives and the decrypted backup.
 It requires that the search finds an unpurged envelope in the compacted tables, because a stronger compression would hide the markers. `TestNoDiskHasMarkersOfPurgedEnvelopes` does so with real processes, logs included.
+
+## A pass and the watermark in release 0.3
+
+### A pass
+
+From cluster version 5, each node runs a pass three times per deadline, within its [background budget](../docs/files.md#background-budget). A pass removes all that was deleted before its start, also by earlier releases.
+
+| Part of the data directory | Action |
+| --- | --- |
+| `quarantine/` | None. The [merge](../docs/runbook.md#quarantine) deletes it, and the pass fails until then. It checks at its start and its end. |
+| Raft logs | Trimmed to the entries of the last 10 minutes at most. A replica that has missed more gets a snapshot. |
+| `commit.log` | Each segment is overwritten. |
+| `records/` | Compacted to its lowest level, 64 MiB at a time. |
+| Packs | Each with a deleted file is [compacted](../docs/files.md#compaction). One with a damaged file waits for its repair. |
+| `files/damaged/` | Deleted once a later [audit of references](../docs/files.md#audit-of-references) has found no file missing. |
+
+A pass can rewrite all of a node's data, so the deadline must exceed three times the time for that, and three times `--gc-interval`. A failed pass is repeated after 1/24 of the deadline.
+The [archive](../docs/archive.md) deletes an envelope's bundles directly after its purge. Its audit, which runs four times per deadline, deletes one that was written later or outlasted a rebuild.
+
+A node's *watermark* is the time before which it holds no purged bytes. It advances to a moment after which there were, in order: a round of cleanup, the grace period, another round,
+the state `in_sync` without an under-replicated group or an unattached archive, and a pass. The node stores it in the file `erasure`. The site map stores the lowest watermark of all members, so a node that is down holds it back.

@@ -84,3 +84,79 @@ So the cause is the depth of the LSM tree, block cache misses once the data exce
 running after the fill. Nearly 90% of the time goes to histories. Loading them with point lookups, which Bloom filters can answer, gained
 nothing in a second run: a p50 of 433, 307 and 322 µs against 431, 291 and 305. Fetching positions first would load 50 histories instead
 of 144, but add a round of calls to every page to save under 1 ms on each node. Nothing was changed.
+
+## Lists and the feed in release 0.3
+
+### Lists
+
+`GET /v1/envelopes` returns a page of summaries, newest first. A summary has no files, steps or metadata.
+
+```sh
+curl -s -H "$AUTH" -G "$URL/v1/envelopes" --data-urlencode pending_email=tenant@example.com
+```
+
+| Parameter | Selects |
+| --- | --- |
+| `party_email` | A person's envelopes, of any status: those in which this address is or was a party, in any role. ASCII letter case is ignored. |
+| `pending_email` | A signer's inbox: envelopes in which a party with this address can act now. ASCII letter case is ignored. |
+| `bulk_send_id` | The rows of one bulk send. Each of its receipts has this id. |
+| `external_id` | Envelopes with exactly this id. |
+| `status` | One status. |
+| `created_from`, `created_before` | A range of creation times. The first is inclusive, the second exclusive. |
+| `limit`, `cursor` | The page: 1 to 1,000 items (default 50) after the previous page's `next_cursor`, which works at either site. |
+
+`pending_email`, `bulk_send_id` and `external_id` exclude each other; all other combinations work. Unknown, repeated or empty filters are 400. Continue
+until `next_cursor` is absent, because an earlier page can be short or empty. No envelope appears twice in one pass.
+
+Every item is as fresh as a read of that envelope. The member `complete` says whether items can be missing.
+
+| Condition of the answering site | Answer |
+| --- | --- |
+| In sync | `complete: true` |
+| An envelope of the tenant is [forked](../docs/runbook.md#fork) | `complete: false`, without that envelope. |
+| The other site is down, cut off or catching up | `complete: false`, with the envelopes that this site can read alone: terminal ones and those that it orders. After a handoff that is every envelope that it knows. |
+| With `party_email`: stored envelopes are still being indexed after the [upgrade](../docs/upgrade.md) to cluster version 5 | `complete: false`. Before that version the list is also empty. |
+| A shard has no leader, or is [unconfirmed](../docs/recovery.md#cold-starts) | 503 |
+
+A page is not a snapshot across envelopes, and it reads every shard.
+
+### Change feed
+
+`GET /v1/events` returns one event per final step of the tenant's envelopes, and one per purge.
+
+```sh
+CURSOR=
+while PAGE=$(curl -sf -H "$AUTH" "$URL/v1/events?wait_seconds=25&cursor=$CURSOR"); do
+  jq -c '.events[]' <<<"$PAGE"
+  CURSOR=$(jq -r .cursor <<<"$PAGE")
+done
+```
+
+```json
+{"id": "...", "envelope_id": "...", "version": 2, "type": "sign", "status": "sent", "time": "...", "site": "a",
+ "party_id": "p1", "pending_party_ids": ["p2"], "external_id": "order-17"}
+```
+
+| Parameter | Meaning |
+| --- | --- |
+| `cursor` | The previous page's `cursor`, from either site. Absent or empty starts at the first step. `now` returns a cursor after all existing steps of both sites, without events. It gets 503 while the other site is down, cut off or still sending its backlog, unless that site is declared destroyed. |
+| `limit` | 1 to 1,000 events (default 100). A page can be shorter, or empty, although `has_more` is true. |
+| `wait_seconds` | 0 (default) to 60. With no event, the request waits this long for one. |
+
+- **Order.** A chain of cursors delivers each event once, and an envelope's events in version order, also across sites and
+  failovers. Events of different envelopes have no defined order. A read after an event returns at least its version.
+- **Bulk sends.** Each event of a row has `bulk_send_id`, once all nodes run release 0.3.
+- **Repeats.** Store the cursor after you have processed a page. If you read a page again, its events have the same `id`.
+- **Lag.** An event can arrive up to 1 s after its receipt while `has_more` is false. While the sites are apart, each delivers only what it has, and the
+  rest follows. A site that reaches neither its peer nor the witness also holds back the events behind a step that is not final.
+- **End.** `has_more` is true if a shard has not answered or holds events back. A request that then finds no other event gets 503,
+  except that a long poll waits for events that are held back, and then ends with `has_more` true.
+- **Duplicates.** If one key made two envelopes, the `create` event of each has `duplicate_of`, the id of the other, from the moment
+  that the answering site holds both. A consumer that stays at one site sees it on the later event.
+- **Cursors** do not expire. They belong to one tenant and cluster (otherwise 400), and have about 15 characters per shard, at most 80.
+- **After a restore** that lost events, even if a merge has recovered them, a cursor that would skip new or recovered ones gets 400. Read the feed again without a cursor.
+  A step that a [merge](../docs/runbook.md#quarantine) recovers can come once more, with the same `id`.
+- **Purge.** Events are kept forever, but lose `party_id`, `pending_party_ids`, `external_id` and `bulk_send_id` when their envelope is purged.
+  The `purge` event comes once both sites have the purge. If the other site fails during a purge, the ids can disappear earlier.
+- **A destroyed site.** Its `single_site` steps are lost, although a consumer may have seen their events. A later step then has
+  the same `version` and another `id`.

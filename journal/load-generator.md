@@ -103,3 +103,47 @@ now have equal order, for which `pending` is right, so both systems get the same
 
 Hot views take seconds on the baseline (p99 4.3 to 4.4 s at 3,000 actions/s, with some 503s), and at 5% of the actions they
 set the p99 of any total that includes them. The headline total therefore leaves them out, and they have their own row.
+
+## The client's retries in release 0.3
+
+Network errors, 429, 502, 503 and 504 are retried with the same idempotency key.
+
+- **Order.** A call tries up to two healthy nodes of the preferred site, chosen at random, then the next site. After a 503 that
+  the whole site would give, such as `fenced`, it changes site at once.
+- **Files.** If a site has four or more URLs, the first attempt of a call with a file goes to the [node that stores it](../docs/api.md#file-placement) and has the fewest such calls running. A URL counts once it has answered any call.
+  The client reads the placement in the background, from its fourth such call on. A file that it has moved eight times recently goes to any node. `Options.DisableFileRouting` turns this off.
+- **Backoff.** It starts at 20 ms and doubles, with jitter. For the first 3 s it stays under 250 ms, so that a call resumes
+  soon after a handoff. After that it grows to `Retry-After`. After a 429 the client waits for one to two times
+  `Retry-After`, and up to eight times after repeated failures.
+- **Silent nodes.** When a request has moved no bytes for 150 ms, and its node has answered no other request, the client
+  sends `GET /readyz` to every node of that site. If the request's node does not answer, the attempt is abandoned: after
+  300 ms if half of the site has answered, else after 750 ms, and never before 1 s if the call cannot be retried. If the
+  node answers, the client keeps waiting: 10 s without a byte, plus 17 s for each of the first 8 MiB uploaded, which a tunnel
+  may have buffered, and 1 s for each further MiB. A call that cannot be retried gets 68 s instead of the 17 s.
+- **Slow links.** On Linux over HTTP/1.1, bytes that the kernel is still delivering count as moving, and an attempt gets at least
+  four of its connection's round trips. Everywhere, each abandoned attempt doubles the silence that the next one allows, up to 10 s.
+- **Memory of failures.** A fenced site, and a node with a network error or a failed probe, is avoided until a probe succeeds.
+  After `home_unreachable` or `key_in_doubt`, a call also tries a site that answers its probes as not ready, such as a drained one.
+  A 503 also starts a probe, and a node has at most one outstanding. Calls trigger
+  those probes in the background, at most four times a second per site; an idle client sends nothing. With `Options.ReadinessInterval`, calls also trigger them while all is well.
+  A waiting long poll moves no bytes, so it probes its site about every 400 ms.
+
+With a load balancer as a site's only URL, a probe may reach another node than the request did. A paused node then costs
+the 10 s timeout, so list the nodes themselves where you can.
+
+A create or bulk send [tells a site](../docs/api.md#repeating-a-create-at-the-other-site) if an attempt at the other has an unknown outcome, and
+never repeats a row that has a result. For a later call with the same key, the client remembers the sites of the last 10,000 failed writes, and the
+`single_site` receipts of the last 32 failed bulk sends. That call requests the other rows, and then reads the envelopes of those receipts.
+It delivers a receipt again if its envelope exists, creates the row if that was lost, and fails while no site can answer for it.
+For this, each `Site` must list the nodes of only one site. A second envelope then needs a site that keeps the create after the other has taken over,
+and whose response does not reach the client before the call ends. Either it is cut off from the other site and the witness, or it was paused in a link cut just as it detached or before it had caught up after an earlier outage, or the witness has lost its disk since. If that is worse than waiting, set `Options.StrictRepeats` to `StrictAfterUnknownOutcome`: the call then fails with `key_in_doubt` until the first site answers or is declared destroyed. `StrictAlways` also covers the attempts of an earlier process, so every new key needs both sites.
+
+### Options
+
+| Option | Default | Meaning |
+| --- | --- | --- |
+| `RetryTimeout` | 30 s | How long a call is retried after its first failure. New bytes of a download, new rows of a bulk send and a long poll that has waited at a ready node restart it. Time in which an upload moves does not count. |
+| `DisableRetries` | false | Return the result of the first attempt. |
+| `ProbeTimeout` | 600 ms | How long a node may take to answer a probe. Keep it above three round trips, which a new TLS connection needs. |
+| `VersionCacheSize` | 10,000 | Envelopes whose version is remembered, least recently used first out. Negative disables it. |
+| `Transport` | pooled HTTP/1.1 | Set it for a private certificate authority, or for tracing. Give it timeouts for the dial and the TLS handshake; the default has 5 s and 10 s. |

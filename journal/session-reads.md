@@ -36,3 +36,25 @@ One run of `scripts/measure-reads` on an idle 32-core VM, 2 x 3 nodes, a round t
 
 Through the Go client, in one run each of `serafin bench` at 200 actions/s for 4 s, `--session-reads --records` took reads from 31.7/37.5 to 1.4/16.1 ms, and creates and signatures from 35.0/37.9 to 35.4/38.5.
 Those reads start at a receipt. If the other site gave it, the home's confirmation is still up to half a round trip away, which fits that p99.
+
+## Answers in release 0.3
+
+A default read of an open envelope asks the other site, so that it is no older than any client's answer. Two requests avoid that round trip.
+
+| Request | Answer |
+| --- | --- |
+| A create or an action with `Prefer: return=representation` | The receipt also has `record`, as of its version or later, and the header `Preference-Applied`. So does that of a repeat. |
+| `GET /v1/envelopes/ID?consistency=session&min_version=N` | This site's final steps, at version `N` or later. It may lack a later step that another client has seen. |
+
+A receipt never waits for a file of its record to be fetched. It has no `record` if the site lacks such a file, cannot check it within 1 s, or has no memory for a large record. Then read the envelope.
+
+| Case of a session read | Answer |
+| --- | --- |
+| No `min_version`, or another value of `consistency` | 400 |
+| Version `N` or a purge awaits the other site's confirmation | It waits for that. Tentative steps after `N` are left out. |
+| The site lacks version `N` | It becomes a default read, which waits up to 2 s for `N` before a 503 `version_unavailable`. |
+| The envelope is unknown or purged, or the site lacks a file | As for a default read |
+| The envelope is forked or doubted, or its shard is unconfirmed, held or being seeded | 503 |
+| The other site is unreachable | 200 if version `N` is final here, even where a default read gets 503 |
+
+During an upgrade, a node of release 0.2 answers with a default read, and may omit `record`.

@@ -61,7 +61,7 @@ Release 0.2 is commit `04f48ff`, and release 0.1 is `05315de`. An upgrade from 0
 | A link that drops only large packets counts as a link cut, and gives `single_site` answers instead of 503. Each node sends up to 90 KB/s more inside its site. | If both sites are `alone` although `ping` works, check the path's MTU. |
 | An overloaded link that drops packets gives 503 and 429 instead of `single_site` answers, while messages still cross it. | Reduce the load, or fence one site. |
 | A node whose disk takes over 2 s for a synced write is [degraded](../docs/runbook.md#degraded-node) as `disk_slow`, fails `/readyz` and counts as down. If most of its site is then down for 4 s, the other site takes over. | Repair the disk. The node returns by itself. |
-| A change of the mode or the members that gets 503 no longer applies when the quorum returns, unless the [reason](../docs/api.md#deadline-of-an-operators-request) is `outcome_unknown`. From cluster version 3, a change of mode needs half of the site's nodes. | After `outcome_unknown`, repeat or reverse the command until that succeeds. |
+| A change of the mode or the members that gets 503 no longer applies when the quorum returns, unless the [reason](../docs/api.md#timeouts) is `outcome_unknown`. From cluster version 3, a change of mode needs half of the site's nodes. | After `outcome_unknown`, repeat or reverse the command until that succeeds. |
 | A fence, declaration, acceptance of lost files or release of damaged replicas that may have taken effect on some nodes answers 503 `outcome_unknown` instead of `no_quorum`. So does a decommission that has started without its `confirm_data_loss`. | Repeat the command. |
 | A site that loses power while it runs alone answers 503 for old envelopes, because restored machines look the same and could seal an envelope twice. So does a site that reboots whole while the other is down, and one that returns from a power loss while the witness is down. | Run [`serafin site recover`](../docs/runbook.md#restored-site) if `serafin status` names it. Keep each node's configuration directory writable. |
 | An operator's write without `Serafin-Deadline` takes 100 ms longer, and gets 503 if it has waited at a paused node for 5 s. Any operator's write gets 503 if its sender has closed the connection, even for writing only. | Keep the connection open until the answer arrives. |
@@ -150,7 +150,7 @@ Release 0.2 is commit `04f48ff`, and release 0.1 is `05315de`. An upgrade from 0
 | A feed page that omits a silent shard has `has_more` true, and a long poll gets 503 once a shard has failed its reads for about 3 s. Before, `feed` could exit with 0 before the last event. | Repeat the read with the last cursor. |
 | `export` and `download` fail if a different file appears at the output path while they run. Before, they replaced it. They also need `/proc`. | Give each command its own path, and mount `/proc`. |
 | `serafin check` exits with 1 if the surviving site refuses uploads, creates or listed files for `--recovery-timeout` during an isolated site fault. Before, it only warned. | On a slow machine, raise `--recovery-timeout`. |
-| `bulk-send` [refuses](../docs/cli.md#file-forms) more damaged cells and secrets, conflicting names, and headers such as `Contact 1 Email` beside another email column. `--sequential` puts a party without an order after all earlier ones, and also sorts numbered parties beside others. | Follow the message. Finish an interrupted `bulk-send` with the program that began it. |
+| `bulk-send` [refuses](../docs/cli.md#bulk-send) more damaged cells and secrets, conflicting names, and headers such as `Contact 1 Email` beside another email column. `--sequential` puts a party without an order after all earlier ones, and also sorts numbered parties beside others. | Follow the message. Finish an interrupted `bulk-send` with the program that began it. |
 | `reassign` without a name keeps the party's name, or gets 413 if that exceeds 1 KiB. | Send the name if it changes, or is that long. |
 | A command that names a party by its address sends `expected_version`. | Repeat it by address and with this release; a repeat by party id gets `idempotency_key_reused`. |
 | `cursor=now` gets 503 while the other site is down, cut off or sending its backlog. Before, that cursor later delivered old steps. | Store cursors. To start during an outage, read without a cursor until `has_more` is false. |
@@ -174,3 +174,83 @@ Release 0.2 is commit `04f48ff`, and release 0.1 is `05315de`. An upgrade from 0
 | A path with `//`, `/./` or `/../`, and `/debug/pprof` without its last slash, get 404 instead of a 307 redirect. | Remove the trailing slash from a base URL to which you append `/v1/...`. |
 | There is a new alert, `SerafinFilesLost`. | Install `deploy/prometheus/alerts.yml` again. |
 | `serafin check` takes 3 to 5 nodes per site from its seed, and has more faults and requests. | Pass `--nodes-per-site 3` for the former size. An old seed does not repeat its run. |
+
+## Every change of behavior in release 0.3
+
+### Upgrade
+
+| Change | Action |
+| --- | --- |
+| New replicated rules apply once the witness and all nodes run this release. The cluster version then rises to 5, and release 0.2 is barred for good. | From `Cluster version 4`, do a [rolling upgrade](../docs/upgrade.md#rolling-upgrade), and check for `Cluster version 5` in `serafin status`. |
+| Cluster version 4 is the minimum. A node or the witness exits on data of release 0.1, or of an unfinished upgrade to 0.2. So do those of `serafin dev`. | Stop the whole cluster, and run [`serafin migrate`](../docs/upgrade.md#migration) for each process. Or first finish a rolling upgrade to 0.2. |
+| A node that went back from a later program to release 0.1 has an `anchor` file that names its wiped disk, so its present disk counts as an old copy. | Delete `anchor` from its configuration directory before you migrate it. |
+| A process with neither data nor `cluster-version.json`, such as an added node, waits for a running member. | Start another member first. |
+| Cluster version 5 marks the [copies that repair makes](../docs/files.md#missed-deletes), and `deleted-files` is no longer read. Until that version is active, cleanup keeps the files of a node that is down. | Start the upgrade one grace period after the last return of a node; otherwise files whose delete it missed are served until cleanup deletes them again. Then delete `deleted-files` from each data directory. |
+
+### Recovery
+
+| Change | Action |
+| --- | --- |
+| [`serafin backup`](../docs/backup.md) copies a running cluster to a directory or an S3 bucket, and restores from there. | At cluster version 5, run `backup init`, keep `backup run --follow` running, schedule `backup prune` daily, and load the alerts `SerafinBackupOld` and `SerafinRestoring`. |
+| At cluster version 5, each node [erases](../docs/erasure.md) the bytes of purged envelopes within 30 days. Its first pass starts within 10 minutes, and compacts its records and packs in the background. | Load the alert `SerafinErasureLate`. Set `erase_within` for another deadline. |
+| The copies on a [restored disk](../docs/files.md#restored-disks) no longer bring a purged file back. It answers 404, or 503 for up to one grace period. A node can add `files/restore-watermark` to its data directory. | Upload the file again to use it. |
+| `site recover` exits with 1, and its endpoint answers 409, if the site may have acknowledged steps that no present copy has. | If the disks that it names are lost, add [`--confirm-data-loss`](../docs/runbook.md#missing-disks), `confirm_data_loss=true`, or call `RequestRecoveryWithDataLoss`. |
+| The target of a leadership transfer compares its state with the leader's last results before it serves. | None. |
+| A shard that runs without the other site answers only after a majority of its replicas has computed the same result. That adds one round trip inside the site. Until cluster version 5, a majority only receives the hash to compare. | None. |
+| From cluster version 5, a replica that computes another step than its leader predicted stops, even if that leader has failed. Concurrent actions on one envelope can wait one more round trip inside the site. | None. |
+| A site that ran alone and is known to be restored refuses creates with an unknown key. After any power loss of such a site, so does the other site if the request has `Serafin-Tried-Other-Site`. Before, a repeat could make a second envelope. | Run [`site recover`](../docs/runbook.md#power-loss), and repeat the create. |
+| A power cut in the first 0.7 s of a site's return needs no `site recover`, also under load. | None. |
+| A site that has fenced itself for lack of shard leaders resumes by itself once it has them. | To keep it out, run `serafin site fence`. |
+| After a [power loss](../docs/runbook.md#power-loss) of a site that ran alone, the sites return to `in_sync` while some envelopes still wait for `site recover`. | Load the alert `SerafinShardsInDoubt`. If you never restore machines from snapshots, set `trust_anchor_after_reboot` after the upgrade. |
+
+### Nodes and placement
+
+| Change | Action |
+| --- | --- |
+| Each site can move finished envelopes to an [archive](../docs/archive.md) in an object store, which frees their hot files. A download takes the hint `?envelope=ID`. | Optional: at cluster version 5, run `serafin archive attach` for each site, and load the new alerts. After a site was wiped, attach its archive again. |
+| A host is a [failure domain](../docs/deployment.md#failure-domains). A site with several nodes per host moves the replicas that share one, and `serafin status` reports `shared_host` until then. | Leave disk space for the moves: with three hosts, each stores all data. Give each site three hosts. |
+| At cluster version 5, each shard of a site with seven or more nodes grows from three [replicas](../docs/deployment.md#replicas) to five. | Before the upgrade, leave room for two thirds more records on each node. Files take no more space. |
+| `init` and `node add` refuse a host that is in two racks or both sites, or that runs the witness. `node decommission` refuses to leave fewer than three hosts. | Correct the list of machines, or add `--allow-rack-loss`. For a trial on one machine, use loopback addresses. |
+| A node that is down is [removed](../docs/deployment.md#remove-a-node) only after a clean [audit of references](../docs/files.md#audit-of-references). That needs both sites in sync, and this release on all running nodes of its site. If other nodes have failed or restarted too, the node must also have been down for `--file-grace-period`. | Decommission dead nodes before the upgrade. Later, wait, or add `--confirm-data-loss` if the disk is lost for good. |
+| A restart of most of a site cancels its unfinished decommissions. | Repeat `serafin node decommission`. |
+| A disk counts as [full](../docs/runbook.md#full-disk) 128 MiB earlier. Beside a full site that cannot fence itself, only new files are refused. | None. |
+| The audit reports lost files that no request has needed, so a site can leave `in_sync` after the upgrade. | Follow [Lost file](../docs/runbook.md#lost-file). Load the new alert `SerafinFilesUnavailable`. |
+
+### Keys and tokens
+
+| Change | Action |
+| --- | --- |
+| A tenant's token has [scopes](../docs/keys.md#scopes). New tokens of `serafin token` and `serafin init` have `read,write`, and cannot purge. Issued tokens keep `read,write,purge`. | Add `--scope read,write,purge` for a program that purges, and for every token that you issue while a node of release 0.2 runs: it rejects a narrower one. |
+| From cluster version 5, purges and operators' commands go into an [audit log](../docs/audit-log.md). A purge takes up to three more round trips between the sites. | To keep the rate of a mass purge, send more purges at once. |
+| A process [reloads its certificates](../docs/keys.md#renew-certificates) within 5 s. The status warns before certificates and tokens [expire](../docs/runbook.md#expiry). | Load the alerts `SerafinCertificateExpiring` and `SerafinTokenExpiring`. |
+| If the API ports use your own certificate, `node add` no longer issues another. | Pass `--api-certificate` and `--api-key`. |
+| After `token revoke --tenant`, nodes reject every token that the program of release 0.2 issues for that tenant. | Issue tokens with this release. |
+| Behind a proxy that redirects with 301, 302 or 303, `token revoke`, the `keys` commands and `node add` reported success without a change. They now fail. | If you ran them through such a proxy, put its final URLs in `cluster.json`, run `keys rotate-token-key`, and repeat them. |
+| `keys retire-token-keys` retires all earlier keys, also those that no reachable node knows. `former-token-keys.json` is no longer used. | Delete that file. If you retire keys while nodes of release 0.2 are down, repeat the command or upgrade them when they return. |
+| After such a retirement, `keys rotate-token-key` of release 0.2 in an outdated operator directory makes a key that the nodes reject. | Install this release on every operator machine, and repeat that rotation with it. |
+
+### API and CLI
+
+| Change | Action |
+| --- | --- |
+| Cluster version 5 adds [legal holds, retention and quotas](../docs/custody.md). Once one is set, a purge can answer 409 `retained`, and a create or an upload 403 `quota_exceeded`. | Handle both codes before you set one. Neither is retryable. |
+| Cluster version 5 adds [imports](../docs/import.md). An imported envelope has a step and an event of type `import`, and `import_seal` in place of `seal`. The Go client and `serafin verify` of release 0.2 reject it. | Before the first import, update verifiers, and make feed consumers that act on `status` skip that type. |
+| Lists take [`party_email`](../docs/api.md#lists). Such a list is incomplete until the upgrade has indexed the stored envelopes. | Wait for `complete: true` before you answer an erasure request. |
+| Cluster version 5 adds [download links](../docs/api.md#download-links) for browsers. A rotation of the seal key ends all links. | To use them, let browsers reach `/v1/downloads/`, and keep that path out of a proxy's log. |
+| After the upgrade each shard counts its stored envelopes in the background, and `serafin tenant list` shows `usage_incomplete`. A tenant appears by its hash until its next request. | Set quotas once the count is complete. `serafin tenant set NAME` records a name. |
+| An upload that is repeated within 1 s no longer gets `two_site` from the first confirmation, which the other site may have lost. | None. |
+| A request that needs an absent site gets its 503 up to 2.3 s sooner if the witness is silent too, or the takeover is complete. | Repeat it at the other site, as the Go client does. |
+| A shard leader that runs but answers too late gives the reason `timeout` instead of `no_quorum`. | None. Both are retryable. |
+| The Go client sends each file to a configured node that [stores it](../docs/api.md#file-placement). | None. Other clients can use the same table. |
+| While another tenant's steps are slow, a tenant's lists, feed reads, downloads and uploads above its [rates](../docs/api.md#overload) slow down or get 429. | Wait for `Retry-After`, or use fewer concurrent requests. |
+| `serafin check` also injects floods of one tenant and staggered boots, so a seed draws other faults. | [Turn those off](../docs/testing.md#history-checker) with `--flood-nodes=false` and `--power-loss=false`. |
+| The log lines of internal errors and of refusals have the [ids of the request](../docs/monitoring.md#slow-requests). | None. |
+| The commands use `HTTP_PROXY` and `HTTPS_PROXY`. | Add nodes that must be dialed directly to `NO_PROXY`. |
+| The Go client takes only a 204 as the confirmation of a purge, a mode change or `ConfirmWitnessDisk`. | Make test doubles answer as the API does. |
+| An upload takes [`?envelope=ID`](../docs/api.md#signed-documents), and answers 400 for a malformed id. | If you upload signed documents before their action, add it, so that only their appended bytes cross the link. |
+| An empty file as a document of a create, a bulk send or a `seal` gets 400. A repeat of a request that was accepted before still gets its receipt. | Send the document's bytes. |
+| At cluster version 5, a file of an action takes [`replaces`](../docs/api.md#signed-documents). | Send it if parallel signers sign the same file. |
+| At cluster version 5, `void` succeeds in `awaiting_seal`. The Go client and `serafin verify` of release 0.2 reject such a record. | Upgrade them first. A sealer must accept 409 `invalid_transition`. To void only before the last signature, send `expected_version`. |
+| A bulk send with `Accept: application/json` and no wildcard gets a [JSON array](../docs/api.md#bulk-sends). | If you send that header and parse lines, send `Accept: application/x-ndjson`. |
+| At cluster version 5, [`serafin void --bulk-send-id`](../docs/api.md#voiding-a-bulk-send) voids a whole bulk send, also one of an earlier release. Events have `bulk_send_id`. | None. |
+| A read takes [`consistency=session`](../docs/api.md#reads-without-a-round-trip), and answers 400 for another value of that parameter. `Prefer: return=representation` adds `record` to a receipt. | None, unless a program sends either by accident. |

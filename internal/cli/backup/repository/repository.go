@@ -1,4 +1,4 @@
-// Package repository reads and writes the encrypted objects of a backup. docs/backup.md describes the layout.
+// Package repository reads and writes the encrypted objects of a backup. docs/formats.md describes the layout.
 package repository
 
 import (
