@@ -145,7 +145,7 @@ up to 0.8 s to reach all machines, and the longest wait without a fault was 0.1 
 serafin bench backlog --sites a --files 25000000 --changes 40000000 --file-size 64    # divided among 52 machines
 ```
 
-Site b then returned under 3,000 live actions/s. [A table](../docs/data/scale-catch-up.csv) has each second. No action failed.
+Site b then returned under 3,000 live actions/s. [A table](data/scale-catch-up.csv) has each second. No action failed.
 
 | | Measured | Goal |
 | --- | --- | --- |
