@@ -22,6 +22,49 @@ acknowledged writes. A new ALPN name would have forced a stop of the whole clust
 
 The two programs' answers to 10 paths and 5 request forms differed only for unclean paths and `/debug/pprof`: 404 instead of 307.
 
+## Equal writes of 0.2 and 0.3 at cluster version 4
+
+Replicas compare a hash of the writes that they issue, not of the rows that result. So a change that leaves the same rows can still
+quarantine healthy replicas in a mixed group. Two unreleased commits made such a change, and the mixed-version process tests passed with both.
+
+| Id | Commit | Difference | Effect in a mixed group |
+| --- | --- | --- | --- |
+| RD1 | `54138da3` | A list row was deleted once. 0.2 deletes it once per pending party with that address. | Two parties with one address, then a void, quarantined replicas. The [independent check](independent-check-of-release-0.3.md) found it. |
+| RD2 | `9c13a164` | The start of a seeding deleted four more ranges, which are empty at version 4. | A wiped site of one new and two old nodes had not recovered when the test timed out after 100 s, and logged a divergence 816 times. With the fix, 3 of 3 runs recovered with none. |
+
+### Method
+
+Temporary builds linked the shard packages of both releases into one program. Before each command, the other release's machine applied it
+to the same rows with an empty cache. The comparison covered each write with its count, the header and the leader's outcome.
+A generator drew shared, mixed-case, non-ASCII and empty addresses, up to 100 parties, all step types, duplicate files, bulk rows, reused keys,
+purges, markers, express copies, merges, truncations, cleanup, restarts and seeding.
+
+| Source of the commands | Applied by 0.3, compared with 0.2 | Applied by 0.2, compared with 0.3 |
+| --- | --- | --- |
+| That release's leaders in the shard simulation | 2,306,000 | 1,081,000 |
+| Whole nodes in virtual time | 45,000 | |
+| The generator | 771,000 | 1,236,000 |
+
+The counts include each replica's application of a command. After the two fixes, none differed. Before them, the simulation showed only RD2,
+and the generator, which ran after that fix, RD1. The runs covered 1,324 of the 1,438 statements of the machine's files that exist in 0.2, the
+protocol's transitions and the envelope's state. The rest is code of other cluster versions, errors, code that only a leader runs, and a few
+branches that were only read: the limits of an envelope, the choice of a purged branch, and a skipped step that repeats a request.
+
+The site map's group was only read. It compares no digest, stores each command's bytes, and has the same `Apply` and validation in both releases.
+The unit tests were no use as a source: some store no steps, so the machine with an empty cache differed in either direction.
+
+### Guard
+
+| Option | Result |
+| --- | --- |
+| More inputs in the process test | It finds only what its workload and its faults reach, and a run takes tens of seconds. |
+| Keep both machines in the repository | It needs a copy of 22 packages of 0.2, whose protobuf names conflict with the present ones. |
+| Replay recorded commands against the digests of 0.2 | Chosen: `TestRecordedCommandsGiveTheDigestsOfRelease02`. |
+
+The 19 files have 1,467 commands in 171 kB. They were chosen by coverage from 544 recorded streams, and reach 1,217 of the 1,242 blocks that all
+of them reach. The same test passes in a checkout of `04f48ff`. With RD1 restored, 4 files fail, and with RD2 all 19.
+The files contain only commands of the simulation's 0.2 leaders and of the generator, so they cannot show that a new leader proposes a field that 0.2 ignores.
+
 ## Every change of behavior up to release 0.2
 
 ### 0.2: from `e7c7479` to `04f48ff`
