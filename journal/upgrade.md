@@ -29,8 +29,8 @@ quarantine healthy replicas in a mixed group. Two unreleased commits made such a
 
 | Id | Commit | Difference | Effect in a mixed group |
 | --- | --- | --- | --- |
-| RD1 | `54138da3` | A list row was deleted once. 0.2 deletes it once per pending party with that address. | Two parties with one address, then a void, quarantined replicas. The [independent check](independent-check-of-release-0.3.md) found it. |
-| RD2 | `9c13a164` | The start of a seeding deleted four more ranges, which are empty at version 4. | A wiped site of one new and two old nodes had not recovered when the test timed out after 100 s, and logged a divergence 816 times. With the fix, 3 of 3 runs recovered with none. |
+| MV1 | `54138da3` | A list row was deleted once. 0.2 deletes it once per pending party with that address. | Two parties with one address, then a void, quarantined replicas. The [independent check](independent-check-of-release-0.3.md) found it. |
+| MV2 | `9c13a164` | The start of a seeding deleted four more ranges, which are empty at version 4. | A wiped site of one new and two old nodes had not recovered when the test timed out after 100 s, and logged a divergence 816 times. With the fix, 3 of 3 runs recovered with none. |
 
 ### Method
 
@@ -45,8 +45,8 @@ purges, markers, express copies, merges, truncations, cleanup, restarts and seed
 | Whole nodes in virtual time | 45,000 | |
 | The generator | 771,000 | 1,236,000 |
 
-The counts include each replica's application of a command. After the two fixes, none differed. Before them, the simulation showed only RD2,
-and the generator, which ran after that fix, RD1. The runs covered 1,324 of the 1,438 statements of the machine's files that exist in 0.2, the
+The counts include each replica's application of a command. After the two fixes, none differed. Before them, the simulation showed only MV2,
+and the generator, which ran after that fix, MV1. The runs covered 1,324 of the 1,438 statements of the machine's files that exist in 0.2, the
 protocol's transitions and the envelope's state. The rest is code of other cluster versions, errors, code that only a leader runs, and a few
 branches that were only read: the limits of an envelope, the choice of a purged branch, and a skipped step that repeats a request.
 
@@ -62,7 +62,7 @@ The unit tests were no use as a source: some store no steps, so the machine with
 | Replay recorded commands against the digests of 0.2 | Chosen: `TestRecordedCommandsGiveTheDigestsOfRelease02`. |
 
 The 19 files have 1,467 commands in 171 kB. They were chosen by coverage from 544 recorded streams, and reach 1,217 of the 1,242 blocks that all
-of them reach. The same test passes in a checkout of `04f48ff`. With RD1 restored, 4 files fail, and with RD2 all 19.
+of them reach. The same test passes in a checkout of `04f48ff`. With MV1 restored, 4 files fail, and with MV2 all 19.
 The files contain only commands of the simulation's 0.2 leaders and of the generator, so they cannot show that a new leader proposes a field that 0.2 ignores.
 
 ## Every change of behavior up to release 0.2
