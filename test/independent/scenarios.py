@@ -4,7 +4,9 @@ import copy
 import json
 import math
 import os
+import pathlib
 import random
+import shlex
 import shutil
 import subprocess
 import threading
@@ -111,16 +113,20 @@ def check_custody(run):
     check_erasure(model, audit_history(workload))
 
 
-def install_program(source, path):
-    shutil.copy(source, f"{path}.new")
-    os.replace(f"{path}.new", path)
+def install_launcher(path, options):
+    """Replaces the program at path, which the supervisor starts as `path node --config DIRECTORY`, with one that selects each process's release."""
+    os.remove(path)
+    with open(path, "w") as file:
+        file.write(f'#!/bin/sh\n[ -e "$3.upgraded" ] && exec {shlex.quote(options.program)} "$@"\nexec {shlex.quote(options.previous_program)} "$@"\n')
+    os.chmod(path, 0o700)
 
 
 def check_upgrade(run):
     """Release 0.2 is upgraded node by node under load. Its envelopes are then archived, evicted and erased."""
     server = f"{run.directory}/server"
-    install_program(run.options.previous_program, server)
+    shutil.copy(run.options.previous_program, server)
     cluster = run.start_cluster("cluster", "--nodes-per-site", "7", "--shards", "12", *CLEANUP_FLAGS, server=server)
+    install_launcher(server, run.options)
     model, workload, faults = run.create_clients(cluster)
     workload.task_weights, model.has_old_nodes = {**Workload.DEFAULT_TASKS, "list_by_party_email": 25}, True
     cluster.tokens["read"] = cluster.issue_token("demo", "read")
@@ -131,7 +137,7 @@ def check_upgrade(run):
         if name != "witness":
             is_safe = wait_until(lambda: cluster.run_with_directory("node", "safe-to-stop", name, is_logged=False).returncode == 0, 120)
             model.require_condition(is_safe, "never_safe_to_stop", name)
-        install_program(run.options.program, server)
+        pathlib.Path(f"{cluster.directory}/config/{name}.upgraded").touch()
         cluster.inject_faults(f"stop {name}", f"start {name}")
         run.findings.faults["upgrade_process"] += 1
         if index < len(names) - 1:
@@ -140,9 +146,9 @@ def check_upgrade(run):
             for node in cluster.ports:
                 reply = model.send_request(node, "DELETE", f"/v1/envelopes/{model.finished[0].id}", tenant="read")
                 model.require_condition(reply.status in (401, 403) or not reply.is_final, "scope_not_enforced", reply)
-            time.sleep(run.scale_duration(20))
-            for site in SITES:  # A pause, unlike a restart, keeps each node's program.
-                faults.run_episode("pause_site", site)
+            for episode in ("pause_site", "cut_link", "roll_back_node", "drain_site", "destroy_leading_site"):
+                faults.run_episode(episode)
+                check_processes(cluster, run.findings)
     model.require_condition(wait_until(lambda: "Cluster version 5\n" in cluster.describe_status(), 60), "version_stays_4", cluster.describe_status())
     faults.run_episode("kill_site")  # This interrupts the backfills, and the growth to five replicas.
     upgraded_at = get_time()
