@@ -42,3 +42,12 @@ One such run of `test/recovery` found three races that the plain runs had missed
 One run of the other suites failed the test of [DT1](bugs/large-record-after-another-queue.md), and `TestSecondFailuresDuringCatchUp`, whose repair of 10,000 files was still going after 2 minutes beside a cluster of 2 x 40 nodes. Neither was traced further.
 
 After those fixes a second run of `test/recovery` passed. A run of all suites failed only `TestStatusAndExplanationFollowFaults`, whose request must follow a pause of site b by under 1.3 s. That test is unchanged.
+
+## Two setups that depended on chance
+
+Each failed once in a full run on a busy machine, at a check of its own precondition and before any assertion about the store.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `TestFloodOfDownloadsWithoutALeaderGetsNoWrong404` | None of 24 random envelopes was in a shard without a leader. | It creates 192, and still signs at most 24. |
+| `TestReturnedDiskDoesNotImposeItsMapWhileANodeIsDown` | The restored site's map had passed two restart epochs, like the abandoned one, so its version was not lower. | The setup is built again, at most five times. The assertions are not repeated. |

@@ -290,7 +290,8 @@ func TestFloodOfDownloadsWithoutALeaderGetsNoWrong404(t *testing.T) {
 		f.finishEnvelopes(24)
 		f.waitForHotFileCount(0)
 		var openIDs []string
-		for range 24 {
+		// Ids are random, and at least one must belong to a shard that loses its leader.
+		for range 192 {
 			openIDs = append(openIDs, f.CreateEnvelope("a"))
 		}
 		f.InjectFaults("kill a1", "kill a2", "kill a3")
@@ -320,7 +321,7 @@ func TestFloodOfDownloadsWithoutALeaderGetsNoWrong404(t *testing.T) {
 			}
 		})
 		time.Sleep(2 * time.Second)
-		for _, id := range availableIDs {
+		for _, id := range availableIDs[:min(len(availableIDs), 24)] {
 			operation := f.SendOnce("a4", f.NewAction(id, client.StepSign))
 			require.True(t, operation.IsSuccess(), "%s", operation)
 			require.Less(t, operation.End-operation.Start, 200*time.Millisecond, "%s", operation)

@@ -63,18 +63,25 @@ func TestSiteMapCommitsAfterMostOfItsReplicasHaveStopped(t *testing.T) {
 
 // startRestoredSite returns a draining site, and a disk of node 1 from the history that the restore abandoned.
 func startRestoredSite(t *testing.T) (*testSite, *vfs.MemFS) {
-	site := startHealthySite(t, 3)
-	copies := site.copyDisks()
-	site.restartSite(nil)
-	site.restartSite(nil)
-	abandoned, returnedDisk := site.getRecord(), site.copyDisk(1)
-	// Each restart moves an epoch up to 1,024 ms ahead of the wall clock, and the restored groups must get later ones.
-	time.Sleep(2100 * time.Millisecond)
-	site.restartSite(copies)
-	require.NoError(t, site.nodes[2].manager.SetSiteMode(t.Context(), storeapi.ModeDraining))
-	require.Less(t, site.getRecord().Version, abandoned.Version)
-	site.waitUntilHealthy()
-	return site, returnedDisk
+	// Each restart epoch raises the version past any number of changes, and one restart can pass through two epochs.
+	const maxAttemptCount = 5
+	for range maxAttemptCount {
+		site := startHealthySite(t, 3)
+		copies := site.copyDisks()
+		site.restartSite(nil)
+		site.restartSite(nil)
+		abandoned, returnedDisk := site.getRecord(), site.copyDisk(1)
+		// Each restart moves an epoch up to 1,024 ms ahead of the wall clock, and the restored groups must get later ones.
+		time.Sleep(2100 * time.Millisecond)
+		site.restartSite(copies)
+		require.NoError(t, site.nodes[2].manager.SetSiteMode(t.Context(), storeapi.ModeDraining))
+		if site.getRecord().Version < abandoned.Version {
+			site.waitUntilHealthy()
+			return site, returnedDisk
+		}
+	}
+	t.Fatalf("in %d attempts, the restored site never had a lower map version than the abandoned one", maxAttemptCount)
+	return nil, nil
 }
 
 func TestReturnedDiskDoesNotImposeItsMapWhileANodeIsDown(t *testing.T) {
