@@ -59,6 +59,7 @@ Younger envelopes do not wait, because the throttle takes its baseline latency f
 | Weight 1 alone | 2.55, 1.23, 1.16 | 72, 56, 63 | 293, 455, 468 |
 | With the throttle | 1.03, 1.04, 1.05 | 43, 43, 43 | 251, 297, 282 |
 
+A later run with 5,000 envelopes, on a host with more contention, had 1.13 in its first 4 s, and 337 envelopes/s over the whole backlog.
 The two targets, 500 envelopes/s and 1.1 times the p99, do not both hold on one machine that also runs both object stores. The signers come first.
 
 The first version listed an envelope's prefix before each write, in case a bundle had survived. It now does so only if the shard owes files, the envelope had a locator, or the
