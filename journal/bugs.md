@@ -32,7 +32,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | MV2 | fixed | `TestSeedingStartAtVersion4HasTheEffectsHashOfRelease02`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | RC1 | fixed | `TestBackupHasChangesBetweenScansOfBothSites` | [A backup lacked signatures](independent-check-of-release-0.3.md#findings) |
 | RC2 | fixed | `TestVoidedImportLeavesNoBundle` | [An archive kept a purged import](independent-check-of-release-0.3.md#findings) |
-| RC3 | fixed | `TestSharedAddressIsInsertedOnceAndDeletedOncePerPendingParty`, `TestSeedingStartAtVersion4HasTheEffectsHashOfRelease02` | [Replicas of two releases diverged](independent-check-of-release-0.3.md#findings) |
 | Z1 | fixed | `TestUpgradeSeparatesReplicasThatShareAHost`, `TestNewAndRebalancedGroupsUseDistinctHosts`, `TestOnlyDecommissionGivesAHostAMajority`, `TestOnlyTheHostOfANewNodeIsChecked` | [replicas-share-a-host](bugs/replicas-share-a-host.md) |
 | Z2 | fixed | `TestNoCommandReportsAWriteThatReachedNoNode`, `TestRedirectThatKeepsTheMethodIsFollowed`, `TestOnlyAnAnswerOfTheAPIConfirmsAWrite` | [unconfirmed-commands](bugs/unconfirmed-commands.md) |
 | Z4 | fixed | `TestEmptyDocumentIsRefusedUnlessItWasAcceptedBefore` | [empty-document](bugs/empty-document.md) |

@@ -63,9 +63,10 @@ A fault episode has one to eight faults, and ends once both sites are in sync.
 | `71c53460` | `custody`, with a purge of every import | 22,200 | 6 | 2, of RC2 |
 | `8b89b6ee` | `eviction`, `custody`, `upgrade`, `backup` | 125,820 | 57 | 0 |
 | `e4c02282` | `custody` with only cuts and killed sites, `declaration` | 44,345 | 15 | 0 |
-| `f69b03b9` | `upgrade` | 12,598 | 9 | 1, of RC3 |
-| `81843b91` | `upgrade`, `custody` | 40,471 | 16 | 1, of RC3 |
+| `f69b03b9` | `upgrade` | 12,598 | 9 | 1, of MV1 |
+| `81843b91` | `upgrade`, `custody` | 40,471 | 16 | 1, of MV1 |
 | `f3c02be4`, `3a4653f8` | `upgrade` on each | 62,080 | 47 | 0 |
+| **`7579d33d`** | **All six** | **200,288** | **83** | **0** |
 | Just before `1bdacde0`, and `de4d901f` | Virtual time, 97 seeds | 702,406 | 1,804 power losses | 0 |
 | `f69b03b9` | `serafin check --seed 3301 --nodes-per-site 3 --rate 50 --archive --duration 90s` | 82,978 | 83 faults | 0 |
 
@@ -79,10 +80,10 @@ The earlier check had stopped its load before the last run, and had no slow node
 The first attempt was withdrawn, so no purge erased its bundle with the document, names and addresses. The first sign was a warning about an unknown bundle in a run without any loss.
 Since `601e32b6` an envelope gets no bundle before its first step is final.
 
-**RC3: replicas of 0.2 and 0.3 diverged.** Halfway through an upgrade, two shards lost their majority at one site and were seeded again without end; the status reported `steps_lost`.
+**MV1: replicas of 0.2 and 0.3 diverged.** Halfway through an upgrade, two shards lost their majority at one site and were seeded again without end; the status reported `steps_lost`.
 Replicas compare a sum over their writes. If two pending signers share an address and the envelope ends, 0.2 deletes their list row twice, and the index of parties had made that once.
 Four earlier upgrades had passed, because the case was rare. The workload now draws shared addresses and random sequences of steps, and then met it within seconds.
-`f3c02be4` fixes it. A differential test of both releases, written in response, found a second divergence at the start of a seeding (`8e52f0c8`). This check had missed it: it wiped no site in a mixed cluster, and now does.
+`f3c02be4` fixes it. A [differential test](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) of both releases, written in response, found a second divergence at the start of a seeding (MV2). This check had missed it: it wiped no site in a mixed cluster, and now does.
 
 **Wrong reports.** 53 purged markers were found on the disk of a decommissioned node, which the manual leaves to the operator; the script now deletes it.
 Two reports about `party_email` after a restore came from the script, which had replaced a record with the older one of a repeated create. Neither counts above.
@@ -98,6 +99,9 @@ Two reports about `party_email` after a restore came from the script, which had 
 | `8b89b6ee`: the storage sweep ignores a request's id on a node that was killed before the receipt | Written by this checker, so not judged here. See [storage-sweep](storage-sweep.md#an-id-on-a-disk-is-not-always-the-step). |
 | A void in `awaiting_seal` is no longer expected to fail | It follows the new rule, and a decline takes its role. |
 | The latency of a comparison of clocks; the objects that a prune leaves | Stricter: a lower upper bound and a new lower one; an exact list. |
+| `3a4653f8`: a backup during an outage may lack envelopes with an unanswered purge | Weaker by exactly the wait of K34, which the manual states: only while a site is down, and only if those are all the run's failures. So one such purge keeps every backup incomplete until the site returns. |
+| `1be634a1`: 192 envelopes instead of 24, and a setup that is built up to five times | As strict. Both changes only establish a precondition, and no assertion about the store is repeated. |
+| The others since `bdb180ea` | They add cases or follow signatures. No test file is deleted, and no existing test is skipped. |
 
 ## Not checked
 
@@ -105,4 +109,4 @@ Two reports about `party_email` after a restore came from the script, which had 
 - That a handoff is withheld during a cut, other than by the loss or fork that would follow.
 - A power loss of an archive's own disks. The virtual archive keeps every write; the directory store's syncs were only read.
 - Forks, full disks, a full repository, a restore of one tenant, the rotation of token keys, and the migration from 0.1.
-- Files over 2 MiB, more than 6,000 envelopes, and separate machines.
+- Files over 2 MiB, more than 8,000 envelopes, and separate machines.
