@@ -38,3 +38,18 @@ A bad link first got 403, as at S3. It now gets 401 like any other bad credentia
 I expected `Content-Security-Policy: sandbox` to block the PDF viewer. Chromium 156 displayed the PDF as a page and in a frame of another origin. It also saved
 `Mietvertrag _Müller_ 100%41.pdf` under that name, fetched a range from another origin, and ran no script of an HTML file that was linked as HTML, text or PDF.
 No other browser was tried.
+
+## Time
+
+`go test ./test/timing -bench Link -benchtime 3x` at `e689b357`, on an AMD EPYC with 32 cores. Each cell has the medians of three runs, in ms.
+
+| | 1 KB | 256 MiB |
+| --- | --- | --- |
+| Get a link, HTTP | 0.54, 0.46, 0.30 | 0.77, 0.82, 0.92 |
+| Get a link, Go client | 0.96, 0.72, 1.43 | 0.78, 0.85, 0.80 |
+| `serafin link` | 57, 57, 58 | 90, 91, 103 |
+| Download through the link | 0.48, 0.50, 0.72 | 141, 158, 151 |
+| Download with a token | 0.43, 0.42, 0.41 | 145, 140, 137 |
+
+The slowest download of 256 MiB through a link took 844 ms; the link's row runs first after the upload. The command reads the envelope first, which costs a round trip while it is open.
+With 500 files it took 118, 126 and 133 ms.

@@ -23,6 +23,9 @@ a voided step, a merge, a seeding and a restore needed no code. The simulation n
 The state keeps replaced addresses in an immutable linked list. A copied slice would cost 26 MB to load an envelope with 1,800 reassignments.
 The old comparison of terms before and after a step was quadratic, which with that many terms is millions of comparisons per step; the terms are now sorted.
 
+I also removed duplicate terms, since the rows stay the same. That was wrong: replicas compare the writes that they issue, and release 0.2 deletes a row once per
+duplicate. Two pending parties with one address then quarantined the replicas of a mixed group. My upgrade tests had only distinct addresses. See MV1 in [upgrade.md](upgrade.md).
+
 ## Backfill
 
 I began with a cursor of its own, and then saw that the envelope count of [usage](usage.md) has the same rule: an envelope counts once the cursor has passed
@@ -49,3 +52,26 @@ After 32 misses in a range it ends the page early, which cursors already allowed
 | Last bulk send, ms | 1,161, 1,044, 1,039, 1,078 | 1,023, 1,016, 1,058, 1,169 | -1.9% |
 
 All three differences are inside the range of either commit.
+
+`scripts/measure-backfill` upgraded 300,000 envelopes of one step from `04f48ff` to `1be634a1`, on the same machine, with 3,000 actions/s. The list was complete 11 s after
+the cluster was in sync, in each of three runs. The window of the backfill also has the cold caches of the restart, and the usage rows; these were not separated.
+
+| | During the backfill | After it |
+| --- | --- | --- |
+| p99 of a create or signature, ms | 71.1, 66.3, 64.6 | 52.3, 50.8, 50.5 |
+| Server CPU per action, ms | 4.13, 4.08, 4.07 | 2.83, 2.88, 2.77 |
+
+## Time of a list
+
+`go test ./test/timing -bench PartyList -benchtime 3x` at `e689b357`, with 100,000 envelopes and a round trip of 30 ms. Each cell has the medians of three runs, in ms.
+
+| List | HTTP | Go client | CLI |
+| --- | --- | --- | --- |
+| A person's only envelope | 35, 36, 37 | 35, 36, 35 | 60, 59, 63 |
+| The one of 100,000 that is also in an inbox | 34, 34, 35 | 34, 34, 34 | 58, 57, 62 |
+| The first 50 of 100,000 | 102, 101, 70 | 100, 102, 69 | 122, 120, 100 |
+| All 100,000 | 7,133, 7,105, 7,102 | 7,473, 7,598, 7,216 | 7,619, 7,758, 7,399 |
+
+The interfaces differ by the start of a process. The largest gap is the one between the first and the third row, and it is not the index's: a list without any filter took 100, 136 and 69 ms
+for its first page, and 7,471, 7,187 and 7,195 ms in all. The rows of a bulk send reach a shard in batches with one creation time, so a page probably comes from few shards,
+and needs further rounds of one round trip each. Asking the remaining shards for the whole rest of the page in the second round should bound that. It was not tried.
