@@ -94,6 +94,7 @@ limits its concurrent parts. The worst gap was to the link: small lines waited f
 | 64, 64 MiB | 1.97 to 2.01 s | 1.73 to 1.74 s | 1.30 to 1.39 s | 86 to 98 ms | 42 to 43 ms |
 | 256, 64 MiB | 0.71 to 0.80 s | 0.51 to 0.53 s | 1.23 to 1.30 s | 301 to 342 ms | 52 to 57 ms |
 
-More lines triple the rate of small imports, but more bytes only queue in front of signers. The command therefore has 256 lines and 8 MiB in flight.
+More lines triple the rate of small imports, but more bytes only queue in front of signers. The command therefore has 256 lines and 8 MiB in flight. **That combination is not timed.**
+Small lines do not reach the byte limit, so the second row should apply to them. Lines of 400 KB should be slower than in either row, and disturb signers less.
 
 Its peak RSS in a dry run was 114 MiB for 50,000 lines, and 126 MiB for 400,000.
