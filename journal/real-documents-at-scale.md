@@ -2,7 +2,7 @@
 
 The workloads and the stage timing of these measurements are [removed](removed-features.md). The last commit with that code is 423ab7f.
 
-[docs/scale.md](../docs/scale.md) has the set-up and the current figures. Pairs are p50 / p99 of creates and signatures in ms.
+[scale.md](scale.md#set-up) has the set-up, and [the manual](../docs/scale.md) the current figures. Pairs are p50 / p99 of creates and signatures in ms.
 
 ## What the machines allow
 

@@ -126,3 +126,34 @@ At an MTU of 1,500 the tunnels cost more, so 2 x 7 machines got 300 actions/s. S
 | Cold connections | 105 / 369 |
 | Release 0.2 | 110 / 486 |
 | Relay, all generators | 72 / 579 |
+
+## 2 x 40 machines
+
+[The manual](../docs/scale.md) has the runs of `35b79ff7`. The cluster was held for 25 minutes. The discarded first run had 158 / 587.
+
+- **Slow machines explain the distance to release 0.2, probably.** On quieter hosts the two were [equal](#after-the-first-speed-work). Here one node logged 9 to 15 verdicts of slowness in each run of 0.3, and
+  no node had the longest stage in over 15% of the slowest 1%. Several machines were degraded twice within 30 s. No run separates the verdicts from the hedges and the five replicas.
+- **The wait of 1 s looks like TCP's backoff.** The generators sampled their sockets three times a second. In the measured healthy runs of 0.3, three had sent nothing for over 400 ms. Each had lost 3 to 6 segments, and was
+  waiting for its second retransmission timeout, with the node's window open. Timeouts of 216 and 432 ms, and their probes, come close to the observed time. This does not show that every such wait has that cause.
+  Under 0.2 about 65 sockets stalled per run, mostly because the node's window was closed.
+- **Files catch up more slowly than with 0.2.** Hardly any arrived in the first 45 s, while the records drained, against a quarter for 0.2. Afterwards both moved about 22,000 per second. The cause was not examined, and each has one run.
+- **My schedule was too short.** I extrapolated 130 s from the rehearsal, which had not reached `in_sync` either. And the time limit ended the generators of 0.2 before their report.
+
+## The targets
+
+| Target | Result | |
+| --- | --- | --- |
+| 2 x 40: p99 at most 0.6 times that of 0.2 | 0.14 to 0.24 times | Met on these hosts |
+| And no higher than the relay's | 0.51, 1.25 and 0.64 times; the first pair lost generators of the relay | Met in two of three pairs |
+| And p50 within 1.1 times the relay's | 1.8, 1.5 and 1.1 times | Missed |
+| 2 x 40 nodes on one machine: p99 under 60 ms | 98, 113 and 3,541 ms | Missed |
+| And 6,000 actions/s without a failure | None failed, but the queue grew for all 10 s | Missed |
+| `expires_at` costs nothing | [11 to 30 ms](clocks.md) in virtual time | Missed |
+| One machine: p99 of 40 ms | 47 to 71 ms | Missed |
+| Half the CPU time of 0.2 | 0.85 to 0.91 times at 400 KB in warm runs, and 0.98 at 4 KiB | Missed |
+| Two and three times the highest rate on 8 cores | Not measured on the release; the CPU time suggests no such gain | Open |
+| Session read under 5 ms | 1.6 ms for 5 steps, 7.3 ms for 1,500 | Met for short records |
+| Bulk send beside signers in 1 s, at a p99 under 60 ms | 3.1 to 3.4 s, at 53 to 57 ms | Missed |
+| A popular document downloads no slower | [1.8 times as fast](popular-files.md), at an earlier commit | Met |
+| Link bytes of `signed` at 40% | 38 to 40% live; the catch-up was not measured again | Met live |
+| A tenth of the CPU time for lists, feeds and a 404 | Not measured again; [the earlier figures](figures-of-release-0.1.md#other-features) miss it | Missed |
