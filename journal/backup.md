@@ -98,3 +98,11 @@ Three runs each with 8,000 envelopes, on 32 vCPUs. The six nodes and the reposit
 | The 1% run | A run without any change takes 0.15 s: the start of the process, the connections, and the commit of its completion. The 80 envelopes add 0.02 s. | None. The share falls with the size. |
 | The restore | It is a `verify` plus an import. The import alone has the rate at which clients fill the cluster, which writes six copies to the one disk. `verify` used only five cores, with the collector running every few envelopes. | `GOGC=400` under a memory limit. Overlapping the two parts was rejected, because a damaged repository must change nothing. |
 | The signers | The pacing allowed about 2,400 envelopes/s, nearly the unpaced rate. A follower needs that rate at peak load, but a first run does not. | A comparison's reads also pay a budget of their own, at four times the price. Its queue is separate, so that it delays no repair. |
+
+[docs/performance.md](../docs/performance.md#backup-restore-and-erasure) has the runs after these changes. They are from another machine of the same type, with 10,000 envelopes, and did not alternate with the runs above.
+
+| Result | Remark |
+| --- | --- |
+| `verify` doubled its rate, and a restore rose to that at which clients fill the cluster. | The peak memory doubled too. |
+| Signers beside a first run are at 1.03 times their p99. | The repository also moved off the nodes' disk, so the gain of the pacing alone is unknown. |
+| A run without changes takes 0.04 s, but one with 10 envelopes still 0.19 s. | So the start of the process was a wrong guess for that fixed cost. Its cause is not found. At this rate, 5% needs about 15,000 envelopes (computed). |

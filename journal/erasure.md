@@ -72,3 +72,6 @@ The [archive](../docs/archive.md) deletes an envelope's bundles directly after i
 
 A node's *watermark* is the time before which it holds no purged bytes. It advances to a moment after which there were, in order: a round of cleanup, the grace period, another round,
 the state `in_sync` without an under-replicated group or an unattached archive, and a pass. The node stores it in the file `erasure`. The site map stores the lowest watermark of all members, so a node that is down holds it back.
+
+[Beside a pass](../docs/performance.md#backup-restore-and-erasure), the signers' p99 rose by 11% and 26% in two runs; the third had a disturbed baseline. That is the worst case: six nodes rewrite nearly all their packs at once, on one disk.
+Nodes that start together also pass together. Staggering them was not tried, and a pass over a large store is not measured.
