@@ -59,4 +59,4 @@ Eviction is on once an archive is attached. The condition was that nine kinds of
 | --- | --- |
 | Does a hung or dead archive slow other steps? | `TestFailedArchiveDelaysNoStepAndReportsNoLoss` requires under 100 ms of virtual time. With MinIO stopped and then killed, no action of a small local run failed. The timed run reached its timeout before that phase |
 | Is memory the same with ten times the archived envelopes? | Not at the sizes that ran. `scripts/measure-growth ./serafin 2000 100 3000 30000` had 188 to 196 MiB per node at 3,135 and 488 to 501 MiB at 30,029, below the 970 MiB at which the caches were full in an earlier run. The machine was shared, so its times are not reported |
-| What do 2 x 100 nodes cost? | `scripts/measure-large-cluster ./serafin 100 200` kept all 32 cores busy and was not in sync after 80 s, when it was stopped. The cause was not examined. The script has completed only with 2 x 3 nodes |
+| What do 2 x 100 nodes cost? | `scripts/measure-large-cluster ./serafin 100 200` kept all 32 cores busy and was not in sync after 80 s, when it was stopped. [Liveness verdicts flap](many-nodes-on-one-machine.md#2-x-100-nodes-do-not-settle-on-32-cores). The script has completed only with 2 x 3 nodes |

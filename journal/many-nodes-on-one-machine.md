@@ -47,3 +47,12 @@ One CPU per node has the best median and the worst tail, since a node cannot lea
 At 2 x 3 nodes, batch saved 1 to 4% and slack 0 to 5%. Neither is the server's default: on a machine with few cores both delay the hand-offs of an action.
 
 **Wrong guess.** I expected the messages to be the lever. No run changed their number.
+
+## 2 x 100 nodes do not settle on 32 cores
+
+`serafin dev --nodes-per-site 100` of release 0.3 ran without requests for 150 s, beside other clusters that had a load average of about 60. All 200 nodes served after 32 s. From then on no core was idle,
+the load average rose from 300 to 1,560, and the cluster never became ready. The logs had 3.7 million changes of a node's liveness, about 130 per node and second, and 145,000 verdicts that a node is degraded.
+An earlier run on an otherwise idle machine was not in sync after 80 s either.
+
+So late heartbeats make nodes count as down, and each change causes more work on the same cores; which work dominates was not profiled. This is K37 with six nodes per core, and it sustains itself without any load.
+Neither the idle cost nor a failover could be measured at this size. Release 0.2 was not tried. Untried remedies: a silence timeout that grows with the node's own scheduling delay, and batching the reactions to liveness changes.
