@@ -147,7 +147,7 @@ At an MTU of 1,500 the tunnels cost more, so 2 x 7 machines got 300 actions/s. S
 | And no higher than the relay's | 0.51, 1.25 and 0.64 times; the first pair lost generators of the relay | Met in two of three pairs |
 | And p50 within 1.1 times the relay's | 1.8, 1.5 and 1.1 times | Missed |
 | 2 x 40 nodes on one machine: p99 under 60 ms | 98, 113 and 3,541 ms | Missed |
-| And 6,000 actions/s without a failure | None failed, but the queue grew for all 10 s | Missed |
+| And 6,000 actions/s without a failure | None failed in 5 s, but the p99 was 3.8 to 12.8 s | Missed |
 | `expires_at` costs nothing | [11 to 30 ms](clocks.md) in virtual time | Missed |
 | One machine: p99 of 40 ms | 47 to 71 ms | Missed |
 | Half the CPU time of 0.2 | 0.85 to 0.91 times at 400 KB in warm runs, and 0.98 at 4 KiB | Missed |
