@@ -106,3 +106,15 @@ Three runs each with 8,000 envelopes, on 32 vCPUs. The six nodes and the reposit
 | `verify` doubled its rate, and a restore rose to that at which clients fill the cluster. | The peak memory doubled too. |
 | Signers beside a first run are at 1.03 times their p99. | The repository also moved off the nodes' disk, so the gain of the pacing alone is unknown. |
 | A run without changes takes 0.04 s, but one with 10 envelopes still 0.19 s. | So the start of the process was a wrong guess for that fixed cost. Its cause is not found. At this rate, 5% needs about 15,000 envelopes (computed). |
+
+## The goals at release 0.3
+
+[Performance](../docs/performance.md#backup-restore-and-erasure) has the runs.
+
+| Goal | Result |
+| --- | --- |
+| A full run at half the store's rate | Met at 10,000 envelopes, missed at 1,000 |
+| A restore at half the store's rate | Missed. It reaches the rate at which clients fill the cluster. |
+| A run after 1% of changes in 5% of the time | Missed: 5.6 to 7.3% at 10,000 envelopes |
+| Flat memory | Met by a run. A restore grows to the collector's limit. |
+| Signers within 1.1 times their p99 | Met beside a backup. Missed beside an erasure pass, with 1.11 and 1.26. |
