@@ -67,8 +67,19 @@ A fault episode has one to eight faults, and ends once both sites are in sync.
 | `81843b91` | `upgrade`, `custody` | 40,471 | 16 | 1, of MV1 |
 | `f3c02be4`, `3a4653f8` | `upgrade` on each | 62,080 | 47 | 0 |
 | **`7579d33d`** | **All six** | **200,288** | **83** | **0** |
+| `d6657ebe` | `eviction`, `upgrade`, `backup`, `custody` | 164,062 | 76 | 0 |
+| **`348292c2`** | **All six**, the repeat, with seed 314726 | **108,697** | **38** | **2** [timeouts](#two-timeouts-in-the-repeat) |
 | Just before `1bdacde0`, and `de4d901f` | Virtual time, 97 seeds | 702,406 | 1,804 power losses | 0 |
 | `f69b03b9` | `serafin check --seed 3301 --nodes-per-site 3 --rate 50 --archive --duration 90s` | 82,978 | 83 faults | 0 |
+| `d6657ebe` | `serafin check --seed 3302 --nodes-per-site 7 --rate 40 --archive --duration 60s` | 52,593 | 65 faults | 0 |
+
+`7579d33d`, `d6657ebe` and `348292c2` have the same product code.
+
+### Two timeouts in the repeat
+
+In `custody` and `upgrade` the sites were not in sync within 150 s, which ended both scenarios before their final audits. No answer until then was wrong.
+A cluster of 2 x 100 nodes had driven the machine's load to 1,500 for those three minutes, and the nodes logged stalled disks throughout. `eviction` stalled in the same minutes, recovered afterwards and passed.
+The two stopped clusters were not seen to recover.
 
 ## Findings
 
@@ -105,7 +116,7 @@ Two reports about `party_email` after a restore came from the script, which had 
 
 ## Not checked
 
-- Time limits and the availability promises. The machine had a load of 40 to 390 on 32 cores. `serafin check` covers them.
+- Time limits and the availability promises. The machine had a load of 10 to 1,500 on 32 cores. `serafin check` covers them.
 - That a handoff is withheld during a cut, other than by the loss or fork that would follow.
 - A power loss of an archive's own disks. The virtual archive keeps every write; the directory store's syncs were only read.
 - Forks, full disks, a full repository, a restore of one tenant, the rotation of token keys, and the migration from 0.1.
