@@ -69,6 +69,7 @@ A fault episode has one to eight faults, and ends once both sites are in sync.
 | **`7579d33d`** | **All six** | **200,288** | **83** | **0** |
 | `d6657ebe` | `eviction`, `upgrade`, `backup`, `custody` | 164,062 | 76 | 0 |
 | **`348292c2`** | **All six**, the repeat, with seed 314726 | **108,697** | **38** | **2** [timeouts](#two-timeouts-in-the-repeat) |
+| `348292c2` | `custody` and `upgrade` again, with that seed | 68,829 | 35 | 0 |
 | Just before `1bdacde0`, and `de4d901f` | Virtual time, 97 seeds | 702,406 | 1,804 power losses | 0 |
 | `f69b03b9` | `serafin check --seed 3301 --nodes-per-site 3 --rate 50 --archive --duration 90s` | 82,978 | 83 faults | 0 |
 | `d6657ebe` | `serafin check --seed 3302 --nodes-per-site 7 --rate 40 --archive --duration 60s` | 52,593 | 65 faults | 0 |
@@ -79,7 +80,7 @@ A fault episode has one to eight faults, and ends once both sites are in sync.
 
 In `custody` and `upgrade` the sites were not in sync within 150 s, which ended both scenarios before their final audits. No answer until then was wrong.
 A cluster of 2 x 100 nodes had driven the machine's load to 1,500 for those three minutes, and the nodes logged stalled disks throughout. `eviction` stalled in the same minutes, recovered afterwards and passed.
-The two stopped clusters were not seen to recover.
+The two stopped clusters were not seen to recover. One further run of both, with the same seed and limits and without the large cluster, passed.
 
 ## Findings
 
