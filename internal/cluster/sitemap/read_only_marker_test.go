@@ -11,11 +11,13 @@ import (
 func TestWaitForAFirstBootstrapNamesAReadOnlyMarker(t *testing.T) {
 	site := newTestSite(t, 3)
 	site.readOnlyMarkerPath = "/etc/serafin/bootstrap"
-	for _, node := range site.getAllNodes() {
+	// The fake peer site has every shard, so all three nodes would bootstrap. Two keep waiting.
+	nodes := site.getAllNodes()[:2]
+	for _, node := range nodes {
 		require.NoError(t, site.getRecovery(node).RemoveBootstrapMarker())
 	}
-	site.startNodes(site.getAllNodes()...)
-	for _, node := range site.getAllNodes() {
+	site.startNodes(nodes...)
+	for _, node := range nodes {
 		require.Eventually(t, func() bool {
 			return strings.Contains(site.nodes[node].manager.GetAdmissionWait(), "make the directory of /etc/serafin/bootstrap writable")
 		}, time.Minute, 10*time.Millisecond)
