@@ -70,11 +70,12 @@ A fault episode has one to eight faults, and ends once both sites are in sync.
 | `d6657ebe` | `eviction`, `upgrade`, `backup`, `custody` | 164,062 | 76 | 0 |
 | **`348292c2`** | **All six**, the repeat, with seed 314726 | **108,697** | **38** | **2** [timeouts](#two-timeouts-in-the-repeat) |
 | `348292c2` | `custody` and `upgrade` again, with that seed | 68,829 | 35 | 0 |
+| **`06a2218d`** | **All six** with that seed, on a machine without the large cluster | **191,209** | **87** | **0** |
 | Just before `1bdacde0`, and `de4d901f` | Virtual time, 97 seeds | 702,406 | 1,804 power losses | 0 |
 | `f69b03b9` | `serafin check --seed 3301 --nodes-per-site 3 --rate 50 --archive --duration 90s` | 82,978 | 83 faults | 0 |
 | `d6657ebe` | `serafin check --seed 3302 --nodes-per-site 7 --rate 40 --archive --duration 60s` | 52,593 | 65 faults | 0 |
 
-`7579d33d`, `d6657ebe` and `348292c2` have the same product code.
+`7579d33d`, `d6657ebe`, `348292c2` and `06a2218d` have the same product code.
 
 ### Two timeouts in the repeat
 

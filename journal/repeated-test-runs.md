@@ -51,3 +51,6 @@ Each failed once in a full run on a busy machine, at a check of its own precondi
 | --- | --- | --- |
 | `TestFloodOfDownloadsWithoutALeaderGetsNoWrong404` | None of 24 random envelopes was in a shard without a leader. | It creates 192, and still signs at most 24. |
 | `TestReturnedDiskDoesNotImposeItsMapWhileANodeIsDown` | The restored site's map had passed two restart epochs, like the abandoned one, so its version was not lower. | The setup is built again, at most five times. The assertions are not repeated. |
+
+`TestWaitForAFirstBootstrapNamesAReadOnlyMarker` passed ten runs and every full run on 32 cores, but failed in 9 of 12 sets of three runs on 2 cores. Its fake peer site let the three nodes bootstrap,
+so a node could be admitted before it had recorded a reason to wait. It now starts two of them, which wait for good, and passed 360 of 360 runs on 2 cores.
