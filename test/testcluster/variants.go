@@ -16,7 +16,7 @@ import (
 )
 
 // releasePrograms has the earlier releases by commit.
-var releasePrograms = map[string]*Program{"05315de": declareRelease("05315de"), "04f48ff": declareRelease("04f48ff")}
+var releasePrograms = map[string]*Program{"05315de": declareRelease("05315de"), "04f48ff": declareRelease("04f48ff"), "d58896e5": declareRelease("d58896e5")}
 
 // GetReleaseExecutable returns the program of a released commit, which the repository must have.
 func GetReleaseExecutable(t testing.TB, commit string) string {

@@ -22,9 +22,11 @@ const (
 	FinalRules Version = 4
 	// ExtendedRules adds the replicated rules, messages and stored formats that release 0.2 lacks.
 	ExtendedRules Version = 5
+	// CorrectedRules adds the corrections of replicated rules, messages and stored formats that release 0.3 lacks.
+	CorrectedRules Version = 6
 
 	// Minimum is the lowest version at which this program runs. Lower ones occur only in stored data and Raft entries.
 	Minimum = FinalRules
 	// Current is the highest version that this program supports. A new cluster starts at it.
-	Current = ExtendedRules
+	Current = CorrectedRules
 )
