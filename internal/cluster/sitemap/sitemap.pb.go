@@ -540,7 +540,9 @@ type GroupRecord struct {
 	// From clusterversion.FinalRules: this generation of a shard is the first since the site was declared destroyed.
 	FollowsDeclaration bool `protobuf:"varint,80,opt,name=follows_declaration,json=followsDeclaration,proto3" json:"follows_declaration,omitempty"`
 	// From clusterversion.ExtendedRules: the target has one replica more than the last stable configuration.
-	IsGrowing     bool `protobuf:"varint,81,opt,name=is_growing,json=isGrowing,proto3" json:"is_growing,omitempty"`
+	IsGrowing bool `protobuf:"varint,81,opt,name=is_growing,json=isGrowing,proto3" json:"is_growing,omitempty"`
+	// The voters that may have steps which the shard lacks. They outlast moves and generations, until the shard waits for no disk.
+	FormerVoters  []*VoterSet `protobuf:"bytes,90,rep,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,6 +640,103 @@ func (x *GroupRecord) GetIsGrowing() bool {
 	return false
 }
 
+func (x *GroupRecord) GetFormerVoters() []*VoterSet {
+	if x != nil {
+		return x.FormerVoters
+	}
+	return nil
+}
+
+// VoterSet describes the voters of a shard before it was lost, or before it resumed without one of them.
+type VoterSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The generation of the voters. It is 0 for those of an earlier bootstrap.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The restart epoch in which the group resumed without a voter. It is 0 if the group was lost.
+	RestartEpoch uint64 `protobuf:"varint,2,opt,name=restart_epoch,json=restartEpoch,proto3" json:"restart_epoch,omitempty"`
+	// Each quorum consisted of at least quorum_size of these nodes.
+	Nodes      []uint32 `protobuf:"varint,3,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	QuorumSize uint32   `protobuf:"varint,4,opt,name=quorum_size,json=quorumSize,proto3" json:"quorum_size,omitempty"`
+	// The Raft voters, as far as they are known.
+	Voters []*ReplicaRecord `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`
+	// The peer site had mirrored every detachment up to this number to its end.
+	ClosedDetachNumber uint64 `protobuf:"varint,6,opt,name=closed_detach_number,json=closedDetachNumber,proto3" json:"closed_detach_number,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *VoterSet) Reset() {
+	*x = VoterSet{}
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterSet) ProtoMessage() {}
+
+func (x *VoterSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
+func (*VoterSet) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *VoterSet) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *VoterSet) GetRestartEpoch() uint64 {
+	if x != nil {
+		return x.RestartEpoch
+	}
+	return 0
+}
+
+func (x *VoterSet) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *VoterSet) GetQuorumSize() uint32 {
+	if x != nil {
+		return x.QuorumSize
+	}
+	return 0
+}
+
+func (x *VoterSet) GetVoters() []*ReplicaRecord {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *VoterSet) GetClosedDetachNumber() uint64 {
+	if x != nil {
+		return x.ClosedDetachNumber
+	}
+	return 0
+}
+
 type ReplicaRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -648,7 +747,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[4]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +759,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[4]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +772,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaRecord) GetNode() uint32 {
@@ -702,7 +801,7 @@ type FilePlacement struct {
 
 func (x *FilePlacement) Reset() {
 	*x = FilePlacement{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[5]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +813,7 @@ func (x *FilePlacement) String() string {
 func (*FilePlacement) ProtoMessage() {}
 
 func (x *FilePlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[5]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +826,7 @@ func (x *FilePlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilePlacement.ProtoReflect.Descriptor instead.
 func (*FilePlacement) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FilePlacement) GetVersion() uint64 {
@@ -758,7 +857,7 @@ type FileGroupRecord struct {
 
 func (x *FileGroupRecord) Reset() {
 	*x = FileGroupRecord{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[6]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +869,7 @@ func (x *FileGroupRecord) String() string {
 func (*FileGroupRecord) ProtoMessage() {}
 
 func (x *FileGroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[6]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +882,7 @@ func (x *FileGroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileGroupRecord.ProtoReflect.Descriptor instead.
 func (*FileGroupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileGroupRecord) GetNodes() []uint32 {
@@ -833,7 +932,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[7]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +944,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[7]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +957,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Identity) GetClusterId() string {
@@ -896,7 +995,7 @@ type CacheRecord struct {
 
 func (x *CacheRecord) Reset() {
 	*x = CacheRecord{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[8]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1007,7 @@ func (x *CacheRecord) String() string {
 func (*CacheRecord) ProtoMessage() {}
 
 func (x *CacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[8]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1020,7 @@ func (x *CacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheRecord.ProtoReflect.Descriptor instead.
 func (*CacheRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CacheRecord) GetFormatVersion() uint32 {
@@ -963,7 +1062,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[9]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1074,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[9]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1087,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeStateRequest) GetSender() *Identity {
@@ -1034,7 +1133,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[10]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1145,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[10]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1158,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeState) GetStoreId() uint64 {
@@ -1152,13 +1251,16 @@ type ReplicaStatesRequest struct {
 	MapVersion         uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	Groups             []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	IncludesShardWaits bool                   `protobuf:"varint,3,opt,name=includes_shard_waits,json=includesShardWaits,proto3" json:"includes_shard_waits,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The receiver judges its disks as a node of each of these sets of proof_shard.
+	ProofSets     []*VoterSet `protobuf:"bytes,4,rep,name=proof_sets,json=proofSets,proto3" json:"proof_sets,omitempty"`
+	ProofShard    uint32      `protobuf:"varint,5,opt,name=proof_shard,json=proofShard,proto3" json:"proof_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatesRequest) Reset() {
 	*x = ReplicaStatesRequest{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[11]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1272,7 @@ func (x *ReplicaStatesRequest) String() string {
 func (*ReplicaStatesRequest) ProtoMessage() {}
 
 func (x *ReplicaStatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[11]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1285,7 @@ func (x *ReplicaStatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatesRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaStatesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaStatesRequest) GetMapVersion() uint64 {
@@ -1207,6 +1309,20 @@ func (x *ReplicaStatesRequest) GetIncludesShardWaits() bool {
 	return false
 }
 
+func (x *ReplicaStatesRequest) GetProofSets() []*VoterSet {
+	if x != nil {
+		return x.ProofSets
+	}
+	return nil
+}
+
+func (x *ReplicaStatesRequest) GetProofShard() uint32 {
+	if x != nil {
+		return x.ProofShard
+	}
+	return 0
+}
+
 type ReplicaStates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By group id. A group that the node does not host has no entry, unless the map no longer lists the node
@@ -1217,14 +1333,16 @@ type ReplicaStates struct {
 	// A shard of the node has not recovered. Set only on request.
 	HasShardWaits bool `protobuf:"varint,3,opt,name=has_shard_waits,json=hasShardWaits,proto3" json:"has_shard_waits,omitempty"`
 	// The node has begun a graceful stop.
-	IsStopping    bool `protobuf:"varint,14,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	IsStopping bool `protobuf:"varint,14,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// A failover.DiskProof for each of ReplicaStatesRequest.proof_sets. Release 0.3 sends none.
+	DiskProofs    []uint32 `protobuf:"varint,15,rep,packed,name=disk_proofs,json=diskProofs,proto3" json:"disk_proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStates) Reset() {
 	*x = ReplicaStates{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[12]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1354,7 @@ func (x *ReplicaStates) String() string {
 func (*ReplicaStates) ProtoMessage() {}
 
 func (x *ReplicaStates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[12]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1367,7 @@ func (x *ReplicaStates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStates.ProtoReflect.Descriptor instead.
 func (*ReplicaStates) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaStates) GetGroups() map[uint32]*ReplicaState {
@@ -1280,6 +1398,13 @@ func (x *ReplicaStates) GetIsStopping() bool {
 	return false
 }
 
+func (x *ReplicaStates) GetDiskProofs() []uint32 {
+	if x != nil {
+		return x.DiskProofs
+	}
+	return nil
+}
+
 // ReplicaState is the Raft configuration that a replica has applied.
 type ReplicaState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1294,7 +1419,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[13]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1431,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[13]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1444,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaState) GetVoters() []*ReplicaRecord {
@@ -1360,7 +1485,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[14]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1497,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[14]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1510,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportRequest) GetIsComplete() bool {
@@ -1413,7 +1538,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[15]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1550,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[15]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1563,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Report) GetFiles() []*FileProgressRecord {
@@ -1490,7 +1615,7 @@ type FileProgressRecord struct {
 
 func (x *FileProgressRecord) Reset() {
 	*x = FileProgressRecord{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[16]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1627,7 @@ func (x *FileProgressRecord) String() string {
 func (*FileProgressRecord) ProtoMessage() {}
 
 func (x *FileProgressRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[16]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1640,7 @@ func (x *FileProgressRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileProgressRecord.ProtoReflect.Descriptor instead.
 func (*FileProgressRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FileProgressRecord) GetGroup() uint32 {
@@ -1564,7 +1689,7 @@ type LedGroup struct {
 
 func (x *LedGroup) Reset() {
 	*x = LedGroup{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[17]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1701,7 @@ func (x *LedGroup) String() string {
 func (*LedGroup) ProtoMessage() {}
 
 func (x *LedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[17]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1714,7 @@ func (x *LedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedGroup.ProtoReflect.Descriptor instead.
 func (*LedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LedGroup) GetVoters() []uint32 {
@@ -1616,7 +1741,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[18]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1753,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[18]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1766,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoveryReport) GetWaits() []string {
@@ -1657,13 +1782,15 @@ type RecoveryRequest struct {
 	// A check has found a copy of every acknowledged step, at the other site or on required_nodes.
 	IsLossless    bool     `protobuf:"varint,1,opt,name=is_lossless,json=isLossless,proto3" json:"is_lossless,omitempty"`
 	RequiredNodes []uint32 `protobuf:"varint,2,rep,packed,name=required_nodes,json=requiredNodes,proto3" json:"required_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With is_lossless: the operator states that no node runs on a restored copy.
+	AreDisksNewest bool `protobuf:"varint,3,opt,name=are_disks_newest,json=areDisksNewest,proto3" json:"are_disks_newest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[19]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1802,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[19]
+	mi := &file_internal_cluster_sitemap_sitemap_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1815,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoveryRequest) GetIsLossless() bool {
@@ -1703,6 +1830,13 @@ func (x *RecoveryRequest) GetRequiredNodes() []uint32 {
 		return x.RequiredNodes
 	}
 	return nil
+}
+
+func (x *RecoveryRequest) GetAreDisksNewest() bool {
+	if x != nil {
+		return x.AreDisksNewest
+	}
+	return false
 }
 
 var File_internal_cluster_sitemap_sitemap_proto protoreflect.FileDescriptor
@@ -1753,7 +1887,7 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x12is_decommissioning\x18\a \x01(\bR\x11isDecommissioning\x12+\n" +
 	"\x12are_files_given_up\x18\f \x01(\bR\x0fareFilesGivenUp\x12,\n" +
 	"\x12has_uncopied_files\x18\r \x01(\bR\x10hasUncopiedFiles\x12!\n" +
-	"\fstray_groups\x18\x0e \x01(\fR\vstrayGroupsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\xd1\x03\n" +
+	"\fstray_groups\x18\x0e \x01(\fR\vstrayGroupsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\x94\x04\n" +
 	"\vGroupRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1766,7 +1900,18 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\rrestart_epoch\x18\x1e \x01(\x04R\frestartEpoch\x12/\n" +
 	"\x13follows_declaration\x18P \x01(\bR\x12followsDeclaration\x12\x1d\n" +
 	"\n" +
-	"is_growing\x18Q \x01(\bR\tisGrowing\"E\n" +
+	"is_growing\x18Q \x01(\bR\tisGrowing\x12A\n" +
+	"\rformer_voters\x18Z \x03(\v2\x1c.serafin.sitemap.v1.VoterSetR\fformerVoters\"\xf3\x01\n" +
+	"\bVoterSet\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\rrestart_epoch\x18\x02 \x01(\x04R\frestartEpoch\x12\x14\n" +
+	"\x05nodes\x18\x03 \x03(\rR\x05nodes\x12\x1f\n" +
+	"\vquorum_size\x18\x04 \x01(\rR\n" +
+	"quorumSize\x129\n" +
+	"\x06voters\x18\x05 \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\x06voters\x120\n" +
+	"\x14closed_detach_number\x18\x06 \x01(\x04R\x12closedDetachNumber\"E\n" +
 	"\rReplicaRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"f\n" +
@@ -1808,18 +1953,24 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x0fis_past_unknown\x182 \x01(\bR\risPastUnknown\x12\x1f\n" +
 	"\vis_starting\x183 \x01(\bR\n" +
 	"isStarting\x12%\n" +
-	"\x0ebootstrap_rank\x18< \x01(\x04R\rbootstrapRankJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x81\x01\n" +
+	"\x0ebootstrap_rank\x18< \x01(\x04R\rbootstrapRankJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xdf\x01\n" +
 	"\x14ReplicaStatesRequest\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x120\n" +
-	"\x14includes_shard_waits\x18\x03 \x01(\bR\x12includesShardWaits\"\xa8\x02\n" +
+	"\x14includes_shard_waits\x18\x03 \x01(\bR\x12includesShardWaits\x12;\n" +
+	"\n" +
+	"proof_sets\x18\x04 \x03(\v2\x1c.serafin.sitemap.v1.VoterSetR\tproofSets\x12\x1f\n" +
+	"\vproof_shard\x18\x05 \x01(\rR\n" +
+	"proofShard\"\xc9\x02\n" +
 	"\rReplicaStates\x12E\n" +
 	"\x06groups\x18\x01 \x03(\v2-.serafin.sitemap.v1.ReplicaStates.GroupsEntryR\x06groups\x12*\n" +
 	"\x11has_unmerged_data\x18\x02 \x01(\bR\x0fhasUnmergedData\x12&\n" +
 	"\x0fhas_shard_waits\x18\x03 \x01(\bR\rhasShardWaits\x12\x1f\n" +
 	"\vis_stopping\x18\x0e \x01(\bR\n" +
-	"isStopping\x1a[\n" +
+	"isStopping\x12\x1f\n" +
+	"\vdisk_proofs\x18\x0f \x03(\rR\n" +
+	"diskProofs\x1a[\n" +
 	"\vGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
 	"\x05value\x18\x02 \x01(\v2 .serafin.sitemap.v1.ReplicaStateR\x05value:\x028\x01\"\xd8\x01\n" +
@@ -1854,11 +2005,12 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x06voters\x18\x01 \x03(\rR\x06voters\x12%\n" +
 	"\x0ecurrent_voters\x18\x02 \x03(\rR\rcurrentVoters\"&\n" +
 	"\x0eRecoveryReport\x12\x14\n" +
-	"\x05waits\x18\x01 \x03(\tR\x05waits\"Y\n" +
+	"\x05waits\x18\x01 \x03(\tR\x05waits\"\x83\x01\n" +
 	"\x0fRecoveryRequest\x12\x1f\n" +
 	"\vis_lossless\x18\x01 \x01(\bR\n" +
 	"isLossless\x12%\n" +
-	"\x0erequired_nodes\x18\x02 \x03(\rR\rrequiredNodes*Y\n" +
+	"\x0erequired_nodes\x18\x02 \x03(\rR\rrequiredNodes\x12(\n" +
+	"\x10are_disks_newest\x18\x03 \x01(\bR\x0eareDisksNewest*Y\n" +
 	"\n" +
 	"GroupState\x12\x16\n" +
 	"\x12GROUP_STATE_STABLE\x10\x00\x12\x1d\n" +
@@ -1878,59 +2030,63 @@ func file_internal_cluster_sitemap_sitemap_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_sitemap_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_sitemap_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_cluster_sitemap_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_cluster_sitemap_sitemap_proto_goTypes = []any{
 	(GroupState)(0),              // 0: serafin.sitemap.v1.GroupState
 	(*MapRecord)(nil),            // 1: serafin.sitemap.v1.MapRecord
 	(*ArchiveAttachment)(nil),    // 2: serafin.sitemap.v1.ArchiveAttachment
 	(*MemberRecord)(nil),         // 3: serafin.sitemap.v1.MemberRecord
 	(*GroupRecord)(nil),          // 4: serafin.sitemap.v1.GroupRecord
-	(*ReplicaRecord)(nil),        // 5: serafin.sitemap.v1.ReplicaRecord
-	(*FilePlacement)(nil),        // 6: serafin.sitemap.v1.FilePlacement
-	(*FileGroupRecord)(nil),      // 7: serafin.sitemap.v1.FileGroupRecord
-	(*Identity)(nil),             // 8: serafin.sitemap.v1.Identity
-	(*CacheRecord)(nil),          // 9: serafin.sitemap.v1.CacheRecord
-	(*NodeStateRequest)(nil),     // 10: serafin.sitemap.v1.NodeStateRequest
-	(*NodeState)(nil),            // 11: serafin.sitemap.v1.NodeState
-	(*ReplicaStatesRequest)(nil), // 12: serafin.sitemap.v1.ReplicaStatesRequest
-	(*ReplicaStates)(nil),        // 13: serafin.sitemap.v1.ReplicaStates
-	(*ReplicaState)(nil),         // 14: serafin.sitemap.v1.ReplicaState
-	(*ReportRequest)(nil),        // 15: serafin.sitemap.v1.ReportRequest
-	(*Report)(nil),               // 16: serafin.sitemap.v1.Report
-	(*FileProgressRecord)(nil),   // 17: serafin.sitemap.v1.FileProgressRecord
-	(*LedGroup)(nil),             // 18: serafin.sitemap.v1.LedGroup
-	(*RecoveryReport)(nil),       // 19: serafin.sitemap.v1.RecoveryReport
-	(*RecoveryRequest)(nil),      // 20: serafin.sitemap.v1.RecoveryRequest
-	nil,                          // 21: serafin.sitemap.v1.ReplicaStates.GroupsEntry
-	nil,                          // 22: serafin.sitemap.v1.Report.LedGroupsEntry
+	(*VoterSet)(nil),             // 5: serafin.sitemap.v1.VoterSet
+	(*ReplicaRecord)(nil),        // 6: serafin.sitemap.v1.ReplicaRecord
+	(*FilePlacement)(nil),        // 7: serafin.sitemap.v1.FilePlacement
+	(*FileGroupRecord)(nil),      // 8: serafin.sitemap.v1.FileGroupRecord
+	(*Identity)(nil),             // 9: serafin.sitemap.v1.Identity
+	(*CacheRecord)(nil),          // 10: serafin.sitemap.v1.CacheRecord
+	(*NodeStateRequest)(nil),     // 11: serafin.sitemap.v1.NodeStateRequest
+	(*NodeState)(nil),            // 12: serafin.sitemap.v1.NodeState
+	(*ReplicaStatesRequest)(nil), // 13: serafin.sitemap.v1.ReplicaStatesRequest
+	(*ReplicaStates)(nil),        // 14: serafin.sitemap.v1.ReplicaStates
+	(*ReplicaState)(nil),         // 15: serafin.sitemap.v1.ReplicaState
+	(*ReportRequest)(nil),        // 16: serafin.sitemap.v1.ReportRequest
+	(*Report)(nil),               // 17: serafin.sitemap.v1.Report
+	(*FileProgressRecord)(nil),   // 18: serafin.sitemap.v1.FileProgressRecord
+	(*LedGroup)(nil),             // 19: serafin.sitemap.v1.LedGroup
+	(*RecoveryReport)(nil),       // 20: serafin.sitemap.v1.RecoveryReport
+	(*RecoveryRequest)(nil),      // 21: serafin.sitemap.v1.RecoveryRequest
+	nil,                          // 22: serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	nil,                          // 23: serafin.sitemap.v1.Report.LedGroupsEntry
 }
 var file_internal_cluster_sitemap_sitemap_proto_depIdxs = []int32{
 	3,  // 0: serafin.sitemap.v1.MapRecord.members:type_name -> serafin.sitemap.v1.MemberRecord
 	4,  // 1: serafin.sitemap.v1.MapRecord.map_group:type_name -> serafin.sitemap.v1.GroupRecord
 	4,  // 2: serafin.sitemap.v1.MapRecord.shards:type_name -> serafin.sitemap.v1.GroupRecord
-	6,  // 3: serafin.sitemap.v1.MapRecord.files:type_name -> serafin.sitemap.v1.FilePlacement
+	7,  // 3: serafin.sitemap.v1.MapRecord.files:type_name -> serafin.sitemap.v1.FilePlacement
 	3,  // 4: serafin.sitemap.v1.MapRecord.invited:type_name -> serafin.sitemap.v1.MemberRecord
 	2,  // 5: serafin.sitemap.v1.MapRecord.archive:type_name -> serafin.sitemap.v1.ArchiveAttachment
 	0,  // 6: serafin.sitemap.v1.GroupRecord.state:type_name -> serafin.sitemap.v1.GroupState
-	5,  // 7: serafin.sitemap.v1.GroupRecord.replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
-	5,  // 8: serafin.sitemap.v1.GroupRecord.departing:type_name -> serafin.sitemap.v1.ReplicaRecord
-	5,  // 9: serafin.sitemap.v1.GroupRecord.initial_replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
-	7,  // 10: serafin.sitemap.v1.FilePlacement.groups:type_name -> serafin.sitemap.v1.FileGroupRecord
-	8,  // 11: serafin.sitemap.v1.CacheRecord.identity:type_name -> serafin.sitemap.v1.Identity
-	1,  // 12: serafin.sitemap.v1.CacheRecord.map:type_name -> serafin.sitemap.v1.MapRecord
-	8,  // 13: serafin.sitemap.v1.NodeStateRequest.sender:type_name -> serafin.sitemap.v1.Identity
-	21, // 14: serafin.sitemap.v1.ReplicaStates.groups:type_name -> serafin.sitemap.v1.ReplicaStates.GroupsEntry
-	5,  // 15: serafin.sitemap.v1.ReplicaState.voters:type_name -> serafin.sitemap.v1.ReplicaRecord
-	5,  // 16: serafin.sitemap.v1.ReplicaState.quarantined:type_name -> serafin.sitemap.v1.ReplicaRecord
-	17, // 17: serafin.sitemap.v1.Report.files:type_name -> serafin.sitemap.v1.FileProgressRecord
-	22, // 18: serafin.sitemap.v1.Report.led_groups:type_name -> serafin.sitemap.v1.Report.LedGroupsEntry
-	14, // 19: serafin.sitemap.v1.ReplicaStates.GroupsEntry.value:type_name -> serafin.sitemap.v1.ReplicaState
-	18, // 20: serafin.sitemap.v1.Report.LedGroupsEntry.value:type_name -> serafin.sitemap.v1.LedGroup
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	6,  // 7: serafin.sitemap.v1.GroupRecord.replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
+	6,  // 8: serafin.sitemap.v1.GroupRecord.departing:type_name -> serafin.sitemap.v1.ReplicaRecord
+	6,  // 9: serafin.sitemap.v1.GroupRecord.initial_replicas:type_name -> serafin.sitemap.v1.ReplicaRecord
+	5,  // 10: serafin.sitemap.v1.GroupRecord.former_voters:type_name -> serafin.sitemap.v1.VoterSet
+	6,  // 11: serafin.sitemap.v1.VoterSet.voters:type_name -> serafin.sitemap.v1.ReplicaRecord
+	8,  // 12: serafin.sitemap.v1.FilePlacement.groups:type_name -> serafin.sitemap.v1.FileGroupRecord
+	9,  // 13: serafin.sitemap.v1.CacheRecord.identity:type_name -> serafin.sitemap.v1.Identity
+	1,  // 14: serafin.sitemap.v1.CacheRecord.map:type_name -> serafin.sitemap.v1.MapRecord
+	9,  // 15: serafin.sitemap.v1.NodeStateRequest.sender:type_name -> serafin.sitemap.v1.Identity
+	5,  // 16: serafin.sitemap.v1.ReplicaStatesRequest.proof_sets:type_name -> serafin.sitemap.v1.VoterSet
+	22, // 17: serafin.sitemap.v1.ReplicaStates.groups:type_name -> serafin.sitemap.v1.ReplicaStates.GroupsEntry
+	6,  // 18: serafin.sitemap.v1.ReplicaState.voters:type_name -> serafin.sitemap.v1.ReplicaRecord
+	6,  // 19: serafin.sitemap.v1.ReplicaState.quarantined:type_name -> serafin.sitemap.v1.ReplicaRecord
+	18, // 20: serafin.sitemap.v1.Report.files:type_name -> serafin.sitemap.v1.FileProgressRecord
+	23, // 21: serafin.sitemap.v1.Report.led_groups:type_name -> serafin.sitemap.v1.Report.LedGroupsEntry
+	15, // 22: serafin.sitemap.v1.ReplicaStates.GroupsEntry.value:type_name -> serafin.sitemap.v1.ReplicaState
+	19, // 23: serafin.sitemap.v1.Report.LedGroupsEntry.value:type_name -> serafin.sitemap.v1.LedGroup
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_sitemap_sitemap_proto_init() }
@@ -1944,7 +2100,7 @@ func file_internal_cluster_sitemap_sitemap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_sitemap_sitemap_proto_rawDesc), len(file_internal_cluster_sitemap_sitemap_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
