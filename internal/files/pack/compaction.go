@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,17 +49,20 @@ func (s *Store) RunCompaction(ctx context.Context) {
 	}
 }
 
-// Compact rewrites and removes log packs, the active one included, until none is due.
-func (s *Store) Compact(ctx context.Context) error {
+// Compact rewrites and removes log packs, the active one included, until none is due. It tries a pack that fails only once, and returns the first error.
+func (s *Store) Compact(ctx context.Context) (firstErr error) {
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
-	for ctx.Err() == nil {
-		id, err := s.index.packs.selectDuePack(s.disk.readSpace().getCompactionBudget())
+	for failedPacks := map[packID]bool{}; ctx.Err() == nil; {
+		id, err := s.index.packs.selectDuePack(s.disk.readSpace().getCompactionBudget(), failedPacks)
 		if err != nil || id == (packID{}) {
-			return err
+			return cmp.Or(firstErr, err)
 		}
 		if err := s.compactPack(ctx, id); err != nil {
-			return fmt.Errorf("compact %s: %w", s.disk.getPackPath(id, ids.FileKey{}), err)
+			failedPacks[id], firstErr = true, cmp.Or(firstErr, fmt.Errorf("compact %s: %w", s.disk.getPackPath(id, ids.FileKey{}), err))
+			if errors.Is(err, ErrDiskFull) || s.checkWritable() != nil {
+				return firstErr // Each further pack would fail too, and a failed write makes another pack due.
+			}
 		}
 	}
 	return ctx.Err()
@@ -140,10 +144,15 @@ func (s *Store) isRecordNeeded(record *logRecord, current entry) bool {
 	case kindDelete, kindObsolete:
 		target := record.getDeletedCopy().pack
 		_, isOnDisk := s.index.packs.getState(target)
-		return isOnDisk && target != record.location.pack
+		return isOnDisk && target != record.location.pack || s.mayHideUntrackedCopy(record, current)
 	default:
 		return !record.location.isBefore(s.index.progress.getCleanupCursor())
 	}
+}
+
+// mayHideUntrackedCopy reports whether record is a tombstone without which a rebuild could index an untracked copy of its file.
+func (s *Store) mayHideUntrackedCopy(record *logRecord, current entry) bool {
+	return record.kind == kindDelete && !current.hasCopy() && s.index.packs.hasUntrackedCopyOutside(record.location.pack)
 }
 
 // copyRecords appends the records that are still needed. A file that was deleted since the scan stays
@@ -160,7 +169,7 @@ func (c *committer) copyRecords(records []*logRecord) error {
 			continue
 		}
 		record.isExamined = record.isExamined || record.location.isBefore(s.index.progress.getCleanupCursor())
-		if record.kind == kindDelete {
+		if record.kind == kindDelete && !s.mayHideUntrackedCopy(record, current) {
 			// The file may have been uploaded again.
 			record.kind = kindObsolete
 		}

@@ -155,7 +155,7 @@ func TestCompactionAndRebuildMatchModel(t *testing.T) {
 
 // compactRandomPack keeps only the one rule of order on which correctness depends.
 func compactRandomPack(t *testing.T, s *Store, random *rand.Rand) {
-	id, err := s.index.packs.selectDuePack(space.MaxReserveBytes)
+	id, err := s.index.packs.selectDuePack(space.MaxReserveBytes, nil)
 	require.NoError(t, err)
 	packs := s.index.packs.listPacks(packID{})
 	if len(packs) == 0 {

@@ -90,8 +90,13 @@ func (s *Store) RestoreActivePack() {
 	}
 }
 
-// isDamage tells errors of the stored copy from errors of the process, such as EMFILE.
+// processErrnos describe the process or the kernel, and say nothing about the file that was read.
+var processErrnos = []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EAGAIN, syscall.EINTR}
+
+// isDamage reports whether err makes a stored copy unusable, for now or for good. Such a copy is replaced, but never deleted for that reason alone.
 func isDamage(err error) bool {
-	return err != nil && slices.ContainsFunc([]error{errChecksum, errDetached, fs.ErrNotExist, io.EOF, syscall.EIO},
-		func(target error) bool { return errors.Is(err, target) })
+	if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		return !slices.Contains(processErrnos, errno)
+	}
+	return slices.ContainsFunc([]error{errChecksum, errDetached, fs.ErrNotExist, io.EOF}, func(target error) bool { return errors.Is(err, target) })
 }

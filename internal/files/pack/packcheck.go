@@ -113,7 +113,12 @@ func (s *scrubber) rescanIfUnread(id packID) error {
 	if s.rescanCounts[id]++; bits.OnesCount(s.rescanCounts[id]) != 1 {
 		return nil
 	}
+	clearFlag := func(state *packState) { state.flags = state.flags&^flagHasUnreadRange | flagHasUntrackedCopy }
 	file, err := s.disk.openFile(s.disk.getPackPath(id, ids.FileKey{}))
+	if errors.Is(err, fs.ErrNotExist) {
+		s.index.packs.updateState(id, clearFlag) // A repair of the file system has removed the pack.
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -123,7 +128,7 @@ func (s *scrubber) rescanIfUnread(id packID) error {
 			return err
 		}
 	}
-	s.index.packs.updateState(id, func(state *packState) { state.flags = state.flags&^flagHasUnreadRange | flagHasUntrackedCopy })
+	s.index.packs.updateState(id, clearFlag)
 	return nil
 }
 

@@ -31,7 +31,7 @@ type packFlags uint8
 const (
 	flagHasDeadFile packFlags = 1 << iota
 	// flagHasUntrackedCopy means that the pack may hold a valid copy that is neither in the index nor
-	// named by a tombstone. It must be removed before compaction drops any tombstone.
+	// named by a tombstone. While it exists, compaction keeps the tombstones of all absent files.
 	flagHasUntrackedCopy
 	// flagIsDamaged means that the scrub must verify the pack's files before compaction can remove it.
 	flagIsDamaged
@@ -85,6 +85,8 @@ type packTable struct {
 	latest packID
 	// changed holds the packs that were changed since the last call of freezeChanges.
 	changed, due map[packID]struct{}
+	// untracked holds the packs with flagHasUntrackedCopy.
+	untracked map[packID]struct{}
 	// frozen is the last result of freezeChanges.
 	frozen map[packID]*packState
 	// readErr is the first failure to read a row. The accounting is unreliable afterwards.
@@ -94,7 +96,7 @@ type packTable struct {
 func newPackTable(db *indexDB) *packTable {
 	t := &packTable{
 		db: db, dueAdded: make(chan struct{}, 1),
-		states: map[packID]*packState{}, changed: map[packID]struct{}{}, due: map[packID]struct{}{},
+		states: map[packID]*packState{}, changed: map[packID]struct{}{}, due: map[packID]struct{}{}, untracked: map[packID]struct{}{},
 	}
 	t.loadStates = sync.OnceValue(func() error {
 		return db.visitPackStates([]byte{packPrefix}, []byte{packPrefix + 1}, func(id packID, state *packState) {
@@ -109,10 +111,13 @@ func newPackTable(db *indexDB) *packTable {
 	return t
 }
 
-// trackStateLocked updates latest and due.
+// trackStateLocked updates latest, untracked and due.
 func (t *packTable) trackStateLocked(id packID, state *packState) {
 	if comparePacks(id, t.latest) > 0 {
 		t.latest = id
+	}
+	if state.flags&flagHasUntrackedCopy != 0 {
+		t.untracked[id] = struct{}{}
 	}
 	if !state.isCompactionDue() {
 		delete(t.due, id)
@@ -182,6 +187,15 @@ func (t *packTable) removePack(id packID) {
 	defer t.mutex.Unlock()
 	t.states[id], t.changed[id] = nil, struct{}{}
 	delete(t.due, id)
+	delete(t.untracked, id)
+}
+
+// hasUntrackedCopyOutside requires loadStates. It reports whether a pack other than id has flagHasUntrackedCopy.
+func (t *packTable) hasUntrackedCopyOutside(id packID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, isUntracked := t.untracked[id]
+	return len(t.untracked) > 1 || len(t.untracked) == 1 && !isUntracked
 }
 
 // getState requires loadStates.
@@ -216,14 +230,14 @@ func (t *packTable) getDueCount() int {
 }
 
 // selectDuePack returns the oldest pack with an untracked copy, else the oldest due pack with at most
-// maxCopiedBytes to copy, else the zero id. It returns ErrDiskFull if packs are due but none of those fits.
-func (t *packTable) selectDuePack(maxCopiedBytes int64) (packID, error) {
+// maxCopiedBytes to copy, else the zero id. It skips excludedPacks, and returns ErrDiskFull if packs are due but none of those fits.
+func (t *packTable) selectDuePack(maxCopiedBytes int64, excludedPacks map[packID]bool) (packID, error) {
 	if err := t.loadStates(); err != nil {
 		return packID{}, err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	due := slices.SortedFunc(maps.Keys(t.due), comparePacks)
+	due := slices.DeleteFunc(slices.SortedFunc(maps.Keys(t.due), comparePacks), func(id packID) bool { return excludedPacks[id] })
 	if len(due) == 0 {
 		return packID{}, t.readErr
 	}

@@ -147,6 +147,12 @@ func (s *Store) replayLog(c *checkpointer, isRebuild bool) error {
 
 func (s *Store) replayPack(c *checkpointer, path string, id packID, startOffset int64, isRebuild bool) (err error) {
 	file, err := s.disk.openFile(path)
+	if isDamage(err) && !errors.Is(err, fs.ErrPermission) {
+		slog.Error("skipped a pack that cannot be opened", "path", path, "error", err)
+		c.advanceLog(location{pack: id, offset: uint32(startOffset)}, 0)
+		s.index.packs.updateState(id, func(state *packState) { state.flags |= flagHasUnreadRange })
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"syscall"
 )
 
 // scanResult describes the damage that scanRecords skipped.
@@ -16,7 +15,7 @@ type scanResult struct {
 	corruptRangeCount int
 	// hasTornTail reports damage in the last batch, which is the expected result of a crash.
 	hasTornTail bool
-	// hasUnreadRange reports sectors that failed with EIO.
+	// hasUnreadRange reports sectors that cannot be read.
 	hasUnreadRange bool
 }
 
@@ -164,9 +163,9 @@ type sectorReader struct {
 func (r *sectorReader) Read(buffer []byte) (int, error) {
 	const sectorSize = 4096
 	length, err := r.file.ReadAt(buffer, r.offset)
-	if errors.Is(err, syscall.EIO) {
+	if isUnreadableSector(err) {
 		sector := buffer[:min(len(buffer), int(sectorSize-r.offset%sectorSize))]
-		if length, err = r.file.ReadAt(sector, r.offset); errors.Is(err, syscall.EIO) {
+		if length, err = r.file.ReadAt(sector, r.offset); isUnreadableSector(err) {
 			if r.isAtEnd() {
 				return 0, io.EOF
 			}
@@ -177,6 +176,8 @@ func (r *sectorReader) Read(buffer []byte) (int, error) {
 	r.offset += int64(length)
 	return length, err
 }
+
+func isUnreadableSector(err error) bool { return isDamage(err) && !errors.Is(err, io.EOF) }
 
 // isAtEnd keeps a file whose reads all fail from appearing endless.
 func (r *sectorReader) isAtEnd() bool {
