@@ -76,6 +76,11 @@ func printForks(output io.Writer, list *merge.ForkList) error {
 			}
 		}
 	}
+	for _, fork := range list.Forks {
+		if fork.AwaitedVersion != 0 {
+			fmt.Fprintf(table, "Envelope %s awaits its restored steps up to version %d. Resolving it gives them up.\n", fork.EnvelopeID, fork.AwaitedVersion)
+		}
+	}
 	if list.HasMore {
 		fmt.Fprintln(table, "More forks are listed once these are resolved.")
 	}

@@ -93,6 +93,14 @@ groups:
           summary: "{{ $value }} envelopes have conflicting histories at site {{ $labels.site }}."
           runbook: runbook.md#fork
 
+      - alert: SerafinEnvelopesPartial
+        expr: sum by (site) (serafin_partial_envelopes) > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} envelopes at site {{ $labels.site }} have only the first of their restored steps."
+          runbook: runbook.md#partial-envelope
+
       - alert: SerafinReplicasQuarantined
         expr: serafin_quarantined_replicas > 0
         for: 30m

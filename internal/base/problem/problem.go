@@ -66,6 +66,8 @@ const (
 	ReasonEnvelopeMissing Reason = "envelope_missing"
 	// ReasonRestoring means that a full restore from a backup is unfinished.
 	ReasonRestoring Reason = "restoring"
+	// ReasonEnvelopePartial means that the envelope has only the first steps of a history that a restore or a merge is adding.
+	ReasonEnvelopePartial Reason = "envelope_partial"
 	// ReasonInternal means an unclassified error.
 	ReasonInternal Reason = "internal"
 )

@@ -68,7 +68,7 @@ func (r *restore) transferEntry(ctx context.Context, entry repository.Entry) (Ou
 		}
 		return OutcomePurged, nil
 	}
-	live, err := r.Cluster.ReadRecord(ctx, entry.Key.GetOrigin(), entry.Key)
+	live, err := r.readLiveRecord(ctx, entry)
 	name, _ := entry.FindNewestBundle()
 	isNamed := len(r.options.EnvelopeIDs) > 0
 	switch {
@@ -87,6 +87,15 @@ func (r *restore) transferEntry(ctx context.Context, entry repository.Entry) (Ou
 	}
 	defer release()
 	return r.transferEnvelope(ctx, loaded, backupapi.CompareRecords(loaded.Record, live))
+}
+
+// readLiveRecord returns nil also for an envelope that an interrupted restore has left partial.
+func (r *restore) readLiveRecord(ctx context.Context, entry repository.Entry) (*backupapi.Record, error) {
+	live, err := r.Cluster.ReadRecord(ctx, entry.Key.GetOrigin(), entry.Key)
+	if clusterapi.GetReason(err) == problem.ReasonEnvelopePartial {
+		return nil, nil
+	}
+	return live, err
 }
 
 // loadEnvelope keeps its transfer slot until the envelope fits into maxLoadedBytes.

@@ -41,7 +41,7 @@ const (
 	prefixHeader = 'h'
 	// prefixList, a term combined with the tenant, a status and a ListPosition exist while the envelope has both.
 	prefixList = 'i'
-	// prefixFork and an envelope key exist while the envelope awaits the operator's choice of a branch.
+	// prefixFork and an envelope key exist while the envelope awaits the operator's choice of a branch, or the rest of a restored chain.
 	prefixFork = 'j'
 	// prefixBranch, an envelope key, a version and a step's hash map to a StoredStep.
 	prefixBranch = 'k'

@@ -82,7 +82,7 @@ func (e *operationEvaluator) isFreshWithoutLease(o *operation, source *history) 
 // readListPage leaves out the envelopes that isShown refuses, and reports whether there were any.
 func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*history) bool) (page *ListPage, hasOmission bool) {
 	positions, lastPosition := scanListRows(e.machine.storage, query)
-	// A forked envelope may belong on any page of its tenant, by the branch that is not its chain.
+	// A forked envelope may belong on any page of its tenant, by the branch that is not its chain. So may a partial chain.
 	isIncomplete := e.machine.hasForkWithPrefix(query.Tenant) || len(query.PartyEmailTerm) != 0 && !e.machine.header.IsBackfillComplete
 	page, reader := &ListPage{LastPosition: lastPosition, IsIncomplete: isIncomplete}, pageReader{histories: e.machine.histories}
 	defer e.pages.recordPage(ids.Tenant(query.Tenant), &reader, e.environment.GetTime)
@@ -92,7 +92,7 @@ func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*histor
 		switch {
 		case !source.exists() || source.isPurgeOrdered():
 			// Only a collision between the terms of two tenants leads here.
-		case e.machine.isForked(source.key):
+		case e.machine.checkUnblocked(source.key[:], nil) != nil:
 		case isShown(source):
 			summary := source.buildSummary()
 			page.Items, summarySize = append(page.Items, &ListItem{Position: positions[index][:], Summary: summary}), summarySize+source.estimateSummarySize()

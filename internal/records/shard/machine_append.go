@@ -97,7 +97,7 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 		m.denyKey(ids.EnvelopeKey(requested.EnvelopeKey).GetCreateKey())
 		return false
 	}
-	if m.isForkedFor(requested.EnvelopeKey, requested.Request) {
+	if m.checkUnblocked(requested.EnvelopeKey, requested.Request) != nil {
 		return false
 	}
 	if requested.IsPurge {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
 )
 
@@ -16,6 +17,12 @@ import (
 
 // branchReferenceSuffix keeps the file references of branch steps apart from those that the chain releases.
 const branchReferenceSuffix = 'b'
+
+// The value of a fork row is one byte for an open fork, and the awaited version for a partial chain.
+const (
+	openForkRowSize     = 1
+	partialChainRowSize = 4
+)
 
 func makeForkKey(key ids.EnvelopeKey) []byte { return append([]byte{prefixFork}, key[:]...) }
 
@@ -51,22 +58,32 @@ func (m *machine) writeForkRow(key, value []byte) {
 }
 
 func (m *machine) isForked(key ids.EnvelopeKey) bool {
-	return m.header.Forks.GetOpenCount() > 0 && m.hasForkRow(makeForkKey(key))
+	return m.header.Forks.GetOpenCount() > 0 && len(m.getForkRows().Get(makeForkKey(key))) == openForkRowSize
 }
 
-// isForkedFor reports whether a client's request on key, which may be empty, concerns a forked envelope.
-func (m *machine) isForkedFor(key []byte, request *envelope.Request) bool {
-	if m.header.Forks.GetOpenCount() == 0 || len(key) != ids.EnvelopeKeyLength {
-		return false
+func (t *ForkTotals) hasBlockedEnvelopes() bool { return t.GetOpenCount()+t.GetPartialCount() > 0 }
+
+// checkUnblocked fails if a client's request on key, which may be empty, concerns a forked envelope or a partial chain.
+func (m *machine) checkUnblocked(key []byte, request *envelope.Request) *problem.Error {
+	if !m.header.Forks.hasBlockedEnvelopes() || len(key) != ids.EnvelopeKeyLength {
+		return nil
 	}
 	if isCreate(request) {
 		key = key[:len(ids.CreateKey{})]
 	}
-	return m.hasForkWithPrefix(key)
+	switch blocked := m.listForks(key, key, 1); {
+	case len(blocked) == 0:
+		return nil
+	case m.isForked(ids.EnvelopeKey(blocked[0])):
+		return problem.Unavailablef(problem.ReasonForked, "the envelope has conflicting histories after a recovery, and awaits the operator's choice")
+	default:
+		return problem.Unavailablef(problem.ReasonEnvelopePartial, "the envelope is being restored, and awaits its steps up to version %d", m.getAwaitedVersion(ids.EnvelopeKey(blocked[0])))
+	}
 }
 
+// setForked also ends the wait of a partial chain.
 func (m *machine) setForked(key ids.EnvelopeKey, isForked bool) {
-	switch {
+	switch m.setAwaitedVersion(key, 0); {
 	case m.isForked(key) == isForked:
 		return
 	case isForked:
@@ -80,9 +97,9 @@ func (m *machine) setForked(key ids.EnvelopeKey, isForked bool) {
 	m.outcome.hasRemovedSteps = true
 }
 
-// listForks returns up to limit forked envelopes whose keys are at or after start and begin with prefix.
+// listForks returns up to limit forked envelopes and partial chains whose keys are at or after start and begin with prefix.
 func (m *machine) listForks(prefix, start []byte, limit int) (keys [][]byte) {
-	if m.header.Forks.GetOpenCount() > 0 {
+	if m.header.Forks.hasBlockedEnvelopes() {
 		first, end := getPrefixRange(prefixFork)
 		m.getForkRows().Scan(slices.Concat(first, start), end, func(key, _ []byte) bool {
 			if !bytes.HasPrefix(key[1:], prefix) {

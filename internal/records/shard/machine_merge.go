@@ -101,11 +101,17 @@ func (m *machine) findUnstoredSteps(target *history, steps [][]byte) [][]byte {
 
 // restoreSteps appends steps that follow target's last, with their content, hashes and seal unchanged.
 func (m *machine) restoreSteps(target *history, steps [][]byte, birthPosition uint64) {
+	if len(steps) == 0 {
+		return
+	}
+	chainVersion := m.getChainVersion(target.key, mustDecode[StoredStep](steps[len(steps)-1]))
 	for _, encoded := range steps {
 		original := mustDecode[StoredStep](encoded)
 		stored := &StoredStep{
 			Step: original.Step, Position: m.header.Protocol.LogPosition + 1, IsBacklog: true, LogicalTime: m.header.LogicalTime + 1,
-			Restoration: &Restoration{LogSite: uint32(m.options.Site), OriginalPosition: cmp.Or(original.Restoration.GetOriginalPosition(), original.Position)},
+			Restoration: &Restoration{
+				LogSite: uint32(m.options.Site), OriginalPosition: cmp.Or(original.Restoration.GetOriginalPosition(), original.Position), ChainVersion: chainVersion,
+			},
 		}
 		stored.HasExtendedEventId = original.HasExtendedEventId
 		if m.isVersionActive(clusterversion.FinalRules) {
@@ -160,6 +166,7 @@ func (m *machine) findBranch(target *history, lastHash []byte) (Branch, bool) {
 func (m *machine) resolveFork(target *history, lastHash []byte) {
 	chosen, isFound := m.findBranch(target, lastHash)
 	if !m.isForked(target.key) {
+		m.reportAwaitedSteps(target)
 		// The fork may be open at the peer alone.
 		m.appendAmendment(target, &Amendment{Kind: AmendmentKind_AMENDMENT_KIND_CLOSE, LastHash: target.getLastHash()})
 		return

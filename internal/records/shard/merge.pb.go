@@ -97,7 +97,7 @@ const (
 	MergeAction_MERGE_ACTION_DESCRIBE MergeAction = 0
 	// Compares step_hashes with the envelope's final state.
 	MergeAction_MERGE_ACTION_COMPARE MergeAction = 1
-	// Lists the forked envelopes after the operation's key.
+	// Lists the forked envelopes and the partial chains after the operation's key.
 	MergeAction_MERGE_ACTION_LIST_FORKS MergeAction = 2
 	// Returns the envelope's chain, followed by its branch steps.
 	MergeAction_MERGE_ACTION_READ_STEPS MergeAction = 3
@@ -330,7 +330,9 @@ type ForkTotals struct {
 	// The envelopes that await the operator's choice.
 	OpenCount int64 `protobuf:"varint,1,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
 	// A branch step was stored at some time.
-	HasBranches   bool `protobuf:"varint,2,opt,name=has_branches,json=hasBranches,proto3" json:"has_branches,omitempty"`
+	HasBranches bool `protobuf:"varint,2,opt,name=has_branches,json=hasBranches,proto3" json:"has_branches,omitempty"`
+	// The envelopes that have only a prefix of a restored chain.
+	PartialCount  int64 `protobuf:"varint,3,opt,name=partial_count,json=partialCount,proto3" json:"partial_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +381,13 @@ func (x *ForkTotals) GetHasBranches() bool {
 	return false
 }
 
+func (x *ForkTotals) GetPartialCount() int64 {
+	if x != nil {
+		return x.PartialCount
+	}
+	return 0
+}
+
 // Restoration marks a step that was ordered earlier, and appended again from another copy.
 type Restoration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -390,6 +399,8 @@ type Restoration struct {
 	BirthPosition uint64 `protobuf:"varint,3,opt,name=birth_position,json=birthPosition,proto3" json:"birth_position,omitempty"`
 	// Since cluster version 4: when the step got its position in the log of log_site.
 	TimeUnixMicro int64 `protobuf:"varint,4,opt,name=time_unix_micro,json=timeUnixMicro,proto3" json:"time_unix_micro,omitempty"`
+	// Since cluster version 6: the last version of the restored chain. The envelope is blocked while it ends below that.
+	ChainVersion  uint32 `protobuf:"varint,5,opt,name=chain_version,json=chainVersion,proto3" json:"chain_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +459,13 @@ func (x *Restoration) GetBirthPosition() uint64 {
 func (x *Restoration) GetTimeUnixMicro() int64 {
 	if x != nil {
 		return x.TimeUnixMicro
+	}
+	return 0
+}
+
+func (x *Restoration) GetChainVersion() uint32 {
+	if x != nil {
+		return x.ChainVersion
 	}
 	return 0
 }
@@ -789,6 +807,8 @@ type MergeResult struct {
 	ForkedKeys [][]byte `protobuf:"bytes,3,rep,name=forked_keys,json=forkedKeys,proto3" json:"forked_keys,omitempty"`
 	// Encoded StoredStep messages.
 	Steps [][]byte `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
+	// With steps: the last version of the restored chain of which they are a prefix, or 0.
+	AwaitedVersion uint32 `protobuf:"varint,5,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
 	// The report that was acknowledged.
 	Loss *LossReport `protobuf:"bytes,6,opt,name=loss,proto3" json:"loss,omitempty"`
 	// The home lacks the omitted steps of a forwarded request, and has done nothing.
@@ -854,6 +874,13 @@ func (x *MergeResult) GetSteps() [][]byte {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *MergeResult) GetAwaitedVersion() uint32 {
+	if x != nil {
+		return x.AwaitedVersion
+	}
+	return 0
 }
 
 func (x *MergeResult) GetLoss() *LossReport {
@@ -1114,17 +1141,19 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\vprevious_id\x18\x01 \x01(\x06R\n" +
 	"previousId\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12!\n" +
-	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"N\n" +
+	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"s\n" +
 	"\n" +
 	"ForkTotals\x12\x1d\n" +
 	"\n" +
 	"open_count\x18\x01 \x01(\x03R\topenCount\x12!\n" +
-	"\fhas_branches\x18\x02 \x01(\bR\vhasBranches\"\xa4\x01\n" +
+	"\fhas_branches\x18\x02 \x01(\bR\vhasBranches\x12#\n" +
+	"\rpartial_count\x18\x03 \x01(\x03R\fpartialCount\"\xc9\x01\n" +
 	"\vRestoration\x12\x19\n" +
 	"\blog_site\x18\x01 \x01(\rR\alogSite\x12+\n" +
 	"\x11original_position\x18\x02 \x01(\x04R\x10originalPosition\x12%\n" +
 	"\x0ebirth_position\x18\x03 \x01(\x04R\rbirthPosition\x12&\n" +
-	"\x0ftime_unix_micro\x18\x04 \x01(\x03R\rtimeUnixMicro\"\xdb\x01\n" +
+	"\x0ftime_unix_micro\x18\x04 \x01(\x03R\rtimeUnixMicro\x12#\n" +
+	"\rchain_version\x18\x05 \x01(\rR\fchainVersion\"\xdb\x01\n" +
 	"\tAmendment\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.serafin.shard.v1.AmendmentKindR\x04kind\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\x12\x18\n" +
@@ -1157,7 +1186,7 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"sourceNode\x12,\n" +
 	"\x12is_source_unmerged\x18\f \x01(\bR\x10isSourceUnmerged\x128\n" +
 	"\x18is_create_unacknowledged\x18\r \x01(\bR\x16isCreateUnacknowledged\x12B\n" +
-	"\fscan_request\x18\xd4\x02 \x01(\v2\x1e.serafin.backup.v1.ScanRequestR\vscanRequest\"\xd8\x02\n" +
+	"\fscan_request\x18\xd4\x02 \x01(\v2\x1e.serafin.backup.v1.ScanRequestR\vscanRequest\"\x81\x03\n" +
 	"\vMergeResult\x12<\n" +
 	"\n" +
 	"comparison\x18\x01 \x01(\v2\x1c.serafin.shard.v1.ComparisonR\n" +
@@ -1165,7 +1194,8 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\vdescription\x18\x02 \x01(\v2\x1d.serafin.shard.v1.DescriptionR\vdescription\x12\x1f\n" +
 	"\vforked_keys\x18\x03 \x03(\fR\n" +
 	"forkedKeys\x12\x14\n" +
-	"\x05steps\x18\x04 \x03(\fR\x05steps\x120\n" +
+	"\x05steps\x18\x04 \x03(\fR\x05steps\x12'\n" +
+	"\x0fawaited_version\x18\x05 \x01(\rR\x0eawaitedVersion\x120\n" +
 	"\x04loss\x18\x06 \x01(\v2\x1c.serafin.shard.v1.LossReportR\x04loss\x12&\n" +
 	"\x0fneeds_all_steps\x18\x1e \x01(\bR\rneedsAllSteps\x129\n" +
 	"\tscan_page\x18\xd4\x02 \x01(\v2\x1b.serafin.backup.v1.ScanPageR\bscanPage\"\x82\x03\n" +

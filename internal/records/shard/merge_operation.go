@@ -54,7 +54,7 @@ func (e mergeOperation) evaluateRequest() {
 	case request.Action == MergeAction_MERGE_ACTION_LIST_FORKS:
 		e.answerNow(&MergeResult{ForkedKeys: m.listForks(nil, append(o.key[:], 0), MaxPageLength)})
 	case request.Action == MergeAction_MERGE_ACTION_READ_STEPS:
-		e.answerNow(&MergeResult{Steps: m.readForkSteps(e.readTarget())})
+		e.answerNow(&MergeResult{Steps: m.readForkSteps(e.readTarget()), AwaitedVersion: m.getAwaitedVersion(o.key)})
 	case request.Action == MergeAction_MERGE_ACTION_RECORD_VOIDED_CREATE && VoidedCreate{o.key, request.CreateTimeUnixMicro}.isRecorded(m.storage):
 		if evaluator.ensureLeadership(o) {
 			e.answerNow(&MergeResult{})

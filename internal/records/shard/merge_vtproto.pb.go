@@ -181,6 +181,11 @@ func (m *ForkTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartialCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartialCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.HasBranches {
 		i--
 		if m.HasBranches {
@@ -228,6 +233,11 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChainVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChainVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.TimeUnixMicro != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUnixMicro))
@@ -649,6 +659,11 @@ func (m *MergeResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
+	if m.AwaitedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Steps) > 0 {
 		for iNdEx := len(m.Steps) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Steps[iNdEx])
@@ -975,6 +990,9 @@ func (m *ForkTotals) SizeVT() (n int) {
 	if m.HasBranches {
 		n += 2
 	}
+	if m.PartialCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartialCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -996,6 +1014,9 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.TimeUnixMicro != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUnixMicro))
+	}
+	if m.ChainVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChainVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1165,6 +1186,9 @@ func (m *MergeResult) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AwaitedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitedVersion))
 	}
 	if m.Loss != nil {
 		l = m.Loss.SizeVT()
@@ -1622,6 +1646,25 @@ func (m *ForkTotals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasBranches = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialCount", wireType)
+			}
+			m.PartialCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartialCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1745,6 +1788,25 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeUnixMicro |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChainVersion", wireType)
+			}
+			m.ChainVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChainVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2757,6 +2819,25 @@ func (m *MergeResult) UnmarshalVT(dAtA []byte) error {
 			m.Steps = append(m.Steps, make([]byte, postIndex-iNdEx))
 			copy(m.Steps[len(m.Steps)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedVersion", wireType)
+			}
+			m.AwaitedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Loss", wireType)
@@ -3786,6 +3867,25 @@ func (m *ForkTotals) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasBranches = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialCount", wireType)
+			}
+			m.PartialCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartialCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3909,6 +4009,25 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeUnixMicro |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChainVersion", wireType)
+			}
+			m.ChainVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChainVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4901,6 +5020,25 @@ func (m *MergeResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Steps = append(m.Steps, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedVersion", wireType)
+			}
+			m.AwaitedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Loss", wireType)

@@ -27,12 +27,14 @@ type ForkList struct {
 	HasMore bool `json:"has_more"`
 }
 
-// Fork is an envelope with conflicting histories.
+// Fork is an envelope with conflicting histories, or with a prefix of a restored one.
 type Fork struct {
 	// Tenant is the hexadecimal ids.Tenant.
 	Tenant     string       `json:"tenant"`
 	EnvelopeID string       `json:"envelope_id"`
 	Branches   []ForkBranch `json:"branches"`
+	// AwaitedVersion is the last version of the restored history of which the only branch is a prefix, or 0.
+	AwaitedVersion uint32 `json:"awaited_version,omitempty"`
 }
 
 // ForkBranch describes one history by its last step. A purged branch has only ID.
@@ -102,7 +104,7 @@ func (a ForkAdmin) readFork(ctx context.Context, key ids.EnvelopeKey, includesRe
 	if err != nil {
 		return nil, err
 	}
-	fork := &Fork{Tenant: hex.EncodeToString(tenant[:]), EnvelopeID: id.String(), Branches: []ForkBranch{}}
+	fork := &Fork{Tenant: hex.EncodeToString(tenant[:]), EnvelopeID: id.String(), Branches: []ForkBranch{}, AwaitedVersion: result.GetAwaitedVersion()}
 	branches, err := shard.ListBranches(result.GetSteps())
 	for _, branch := range branches {
 		described, last := ForkBranch{ID: PurgedBranchID}, branch.GetLastStep()

@@ -22,6 +22,8 @@ func listEnvelopeFindings(explanation *Explanation) []Finding {
 		findings.addFinding(SeverityCritical, "purged", "None. A purge cannot be undone.", "The tenant has purged the envelope.")
 	case a.ReadResult == string(problem.ReasonForked) || b.ReadResult == string(problem.ReasonForked):
 		findings.addFinding(SeverityCritical, "envelopes_forked", actionResolveFork, "The envelope has conflicting histories.")
+	case a.ReadResult == string(problem.ReasonEnvelopePartial) || b.ReadResult == string(problem.ReasonEnvelopePartial):
+		findings.addFinding(SeverityCritical, "envelopes_partial", actionCompleteChain, "The envelope is being restored.")
 	default:
 		findings.addEnvelopeFindings(a, b, explanation.Shard)
 		findings.addEnvelopeFindings(b, a, explanation.Shard)

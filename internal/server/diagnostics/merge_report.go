@@ -10,12 +10,16 @@ import (
 
 const actionResolveFork = `Run 'serafin fork list', and follow "Fork" in the runbook.`
 
+const actionCompleteChain = `Let the restore or the merge finish, or repeat the restore. If its source is lost, follow "Partial envelope" in the runbook.`
+
 // MergeReport is the part of a SiteReport that describes the aftermath of old and damaged disks.
 type MergeReport struct {
 	Quarantine merge.Inventory `json:"quarantine,omitzero"`
 	// Loss stays until the operator acknowledges it.
 	Loss            shard.LossTotals `json:"loss,omitzero"`
 	ForkedEnvelopes int64            `json:"forked_envelopes,omitempty"`
+	// PartialEnvelopes counts the envelopes that have only a prefix of a restored chain.
+	PartialEnvelopes int64 `json:"partial_envelopes,omitempty"`
 }
 
 // SumMergeReports counts a shard once, also if a deposed leader reports it too.
@@ -29,6 +33,7 @@ func SumMergeReports(nodes ...*NodeSample) (report MergeReport) {
 				isCounted[summary.Shard] = true
 				report.Loss.AddReport(summary.Header.GetLoss())
 				report.ForkedEnvelopes += summary.Header.GetForks().GetOpenCount()
+				report.PartialEnvelopes += summary.Header.GetForks().GetPartialCount()
 			}
 		}
 	}
@@ -40,6 +45,9 @@ func (l *findingList) addMergeFindings(report *Report) {
 	for index := range report.Sites {
 		site := &report.Sites[index]
 		forkCount = max(forkCount, site.ForkedEnvelopes)
+		if count := site.PartialEnvelopes; count > 0 {
+			l.addFinding(SeverityCritical, "envelopes_partial", actionCompleteChain, "%d envelopes at site %s have only the first of their restored steps, and answer 503.", count, site.Site)
+		}
 		acknowledgement := fmt.Sprintf("'serafin site acknowledge-loss %s'", site.Site)
 		if count := site.Quarantine.UnmergedCount; count > 0 {
 			l.addFinding(SeverityWarning, "quarantine_unmerged", "The merge runs by itself once the shards serve. Wipe no node of the site until it ends.",

@@ -104,7 +104,9 @@ func GetReason(err error) problem.Reason {
 
 // IsEnvelopeUnavailable reports whether err is a 503 that concerns one envelope, and can last until an operator acts.
 func IsEnvelopeUnavailable(err error) bool {
-	return slices.Contains([]problem.Reason{problem.ReasonForked, problem.ReasonHomeUnreachable, problem.ReasonOriginDestroyed, problem.ReasonFileUnavailable}, GetReason(err))
+	return slices.Contains([]problem.Reason{
+		problem.ReasonForked, problem.ReasonEnvelopePartial, problem.ReasonHomeUnreachable, problem.ReasonOriginDestroyed, problem.ReasonFileUnavailable,
+	}, GetReason(err))
 }
 
 // IsRefusal reports whether a node has answered with an error that a repeat does not end.
