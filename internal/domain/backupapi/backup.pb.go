@@ -349,9 +349,13 @@ type ScanPage struct {
 	// The cursor of a scan's first page covers no more than the whole scan.
 	Cursor *Cursor `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// With SCAN_MODE_CHANGES: this site cannot use the request's cursor, and the page has nothing else.
-	IsCursorVoid  bool `protobuf:"varint,4,opt,name=is_cursor_void,json=isCursorVoid,proto3" json:"is_cursor_void,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCursorVoid bool `protobuf:"varint,4,opt,name=is_cursor_void,json=isCursorVoid,proto3" json:"is_cursor_void,omitempty"`
+	// The other site has acknowledged two_site steps ahead of its log, and only a scan of that site lists them.
+	OmitsPeerSteps bool `protobuf:"varint,5,opt,name=omits_peer_steps,json=omitsPeerSteps,proto3" json:"omits_peer_steps,omitempty"`
+	// The shard is in doubt, and may lack acknowledged envelopes that no scan of either site lists.
+	MayLackEnvelopes bool `protobuf:"varint,6,opt,name=may_lack_envelopes,json=mayLackEnvelopes,proto3" json:"may_lack_envelopes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanPage) Reset() {
@@ -408,6 +412,20 @@ func (x *ScanPage) GetCursor() *Cursor {
 func (x *ScanPage) GetIsCursorVoid() bool {
 	if x != nil {
 		return x.IsCursorVoid
+	}
+	return false
+}
+
+func (x *ScanPage) GetOmitsPeerSteps() bool {
+	if x != nil {
+		return x.OmitsPeerSteps
+	}
+	return false
+}
+
+func (x *ScanPage) GetMayLackEnvelopes() bool {
+	if x != nil {
+		return x.MayLackEnvelopes
 	}
 	return false
 }
@@ -544,9 +562,11 @@ type SiteCursor struct {
 	// A cold start changes run_id, and a site on empty disks has another bootstrap_id. Either can reuse positions.
 	RunId uint64 `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// 0 until the site has answered.
-	BootstrapId   uint64 `protobuf:"fixed64,3,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BootstrapId uint64 `protobuf:"fixed64,3,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"`
+	// False before cluster version 6, where a cursor can pass a restored tombstone.
+	CoversMergedPurges bool `protobuf:"varint,4,opt,name=covers_merged_purges,json=coversMergedPurges,proto3" json:"covers_merged_purges,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SiteCursor) Reset() {
@@ -600,6 +620,13 @@ func (x *SiteCursor) GetBootstrapId() uint64 {
 	return 0
 }
 
+func (x *SiteCursor) GetCoversMergedPurges() bool {
+	if x != nil {
+		return x.CoversMergedPurges
+	}
+	return false
+}
+
 var File_internal_domain_backupapi_backup_proto protoreflect.FileDescriptor
 
 const file_internal_domain_backupapi_backup_proto_rawDesc = "" +
@@ -622,13 +649,15 @@ const file_internal_domain_backupapi_backup_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.serafin.backup.v1.CursorR\x06cursor\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12!\n" +
-	"\fbootstrap_id\x18\x05 \x01(\x06R\vbootstrapId\"\xb5\x01\n" +
+	"\fbootstrap_id\x18\x05 \x01(\x06R\vbootstrapId\"\x8d\x02\n" +
 	"\bScanPage\x121\n" +
 	"\x05items\x18\x01 \x03(\v2\x1b.serafin.backup.v1.ScanItemR\x05items\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x02 \x01(\fR\tnextStart\x121\n" +
 	"\x06cursor\x18\x03 \x01(\v2\x19.serafin.backup.v1.CursorR\x06cursor\x12$\n" +
-	"\x0eis_cursor_void\x18\x04 \x01(\bR\fisCursorVoid\"\xd4\x01\n" +
+	"\x0eis_cursor_void\x18\x04 \x01(\bR\fisCursorVoid\x12(\n" +
+	"\x10omits_peer_steps\x18\x05 \x01(\bR\x0eomitsPeerSteps\x12,\n" +
+	"\x12may_lack_envelopes\x18\x06 \x01(\bR\x10mayLackEnvelopes\"\xd4\x01\n" +
 	"\bScanItem\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x1b\n" +
@@ -636,12 +665,13 @@ const file_internal_domain_backupapi_backup_proto_rawDesc = "" +
 	"\ttombstone\x18\x04 \x01(\v2\x1c.serafin.backup.v1.TombstoneR\ttombstone\x122\n" +
 	"\x06policy\x18\x05 \x01(\v2\x1a.serafin.custody.v1.PolicyR\x06policy\"=\n" +
 	"\x06Cursor\x123\n" +
-	"\x05sites\x18\x01 \x03(\v2\x1d.serafin.backup.v1.SiteCursorR\x05sites\"d\n" +
+	"\x05sites\x18\x01 \x03(\v2\x1d.serafin.backup.v1.SiteCursorR\x05sites\"\x96\x01\n" +
 	"\n" +
 	"SiteCursor\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12!\n" +
-	"\fbootstrap_id\x18\x03 \x01(\x06R\vbootstrapId*w\n" +
+	"\fbootstrap_id\x18\x03 \x01(\x06R\vbootstrapId\x120\n" +
+	"\x14covers_merged_purges\x18\x04 \x01(\bR\x12coversMergedPurges*w\n" +
 	"\bScanMode\x12\x11\n" +
 	"\rSCAN_MODE_ALL\x10\x00\x12\x15\n" +
 	"\x11SCAN_MODE_CHANGES\x10\x01\x12\x14\n" +
