@@ -106,7 +106,9 @@ func (s *s3Store) Put(ctx context.Context, key string, size int64, body io.Reade
 	if err := validateKey(key); err != nil {
 		return err
 	}
-	_, err := s.client.Client.PutObject(ctx, s.bucket, s.keyPrefix+key, body, size, minio.PutObjectOptions{DisableMultipart: size <= maxSingleUploadSize})
+	// Over HTTPS the library does not sign the payload, so only Content-MD5 lets the server refuse changed bytes.
+	options := minio.PutObjectOptions{DisableMultipart: size <= maxSingleUploadSize, SendContentMd5: true}
+	_, err := s.client.Client.PutObject(ctx, s.bucket, s.keyPrefix+key, body, size, options)
 	return s.wrapError("write", key, err)
 }
 
@@ -125,6 +127,9 @@ func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) (io
 	switch response := minio.ToErrorResponse(err); {
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return http.NoBody, nil
+	case response.Code == minio.NoSuchKey && response.XMLName.Local == "":
+		// The library assigns that code to any 404 whose body it cannot decode.
+		return nil, s.wrapError("read", key, errors.New("status 404 without an S3 error document, as from a proxy that has no route"))
 	case response.Code == minio.NoSuchKey:
 		return nil, s.wrapError("read", key, ErrNotFound)
 	case err != nil:

@@ -31,6 +31,7 @@ type Object struct {
 // Store is safe for concurrent use. A key is a relative, slash-separated path without a tilde.
 type Store interface {
 	// Put creates or replaces an object atomically and durably, with the first size bytes of body.
+	// A bucket needs the checksum first, so it buffers body in memory unless that is an io.ReaderAt and an io.Seeker.
 	Put(ctx context.Context, key string, size int64, body io.Reader) error
 	// Get returns length bytes from offset, or fewer if the object ends earlier.
 	Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)

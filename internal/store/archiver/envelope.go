@@ -40,6 +40,17 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 	return r.ReadCloser.Read(buffer)
 }
 
+// progressReaderAt is progressReader for the body of an upload, which a store may read twice.
+type progressReaderAt struct {
+	io.ReaderAt
+	ctx context.Context
+}
+
+func (r progressReaderAt) ReadAt(buffer []byte, offset int64) (int, error) {
+	watchdog.ReportProgress(r.ctx)
+	return r.ReaderAt.ReadAt(buffer, offset)
+}
+
 // verifyBundle reads the whole bundle. It returns nil and no error if that is missing or damaged.
 func (s *session) verifyBundle(ctx context.Context, key ids.EnvelopeKey, name bundle.Name) (*bundle.Manifest, error) {
 	return s.readBundle(ctx, key, name, func(body io.Reader) (*bundle.Manifest, error) { return bundle.Verify(body, name, nil) })
@@ -160,7 +171,7 @@ func (s *session) writeBundle(ctx context.Context, key ids.EnvelopeKey, found []
 		return nil, err
 	}
 	defer built.Close()
-	body := progressReader{io.NopCloser(built.NewReader()), ctx}
+	body := io.NewSectionReader(progressReaderAt{built.NewReader(), ctx}, 0, built.Size)
 	if err := s.archive.Store.Put(ctx, s.archive.GetBundleKey(key, built.Name.String()), built.Size, body); err != nil {
 		return nil, err
 	}

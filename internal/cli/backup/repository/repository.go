@@ -112,8 +112,13 @@ func (r *Repository) putObject(ctx context.Context, objectKey string, size int64
 	if err != nil {
 		return err
 	}
+	var body spool
+	defer body.releaseStorage()
 	size = r.key.computeCiphertextSize(size)
-	if err = r.store.Put(ctx, objectKey, size, ciphertext); err == nil {
+	if _, err := io.CopyN(&body, ciphertext, size); err != nil {
+		return err
+	}
+	if err = r.store.Put(ctx, objectKey, size, body.newReader(0, size)); err == nil {
 		r.transferredBytes.Add(size)
 	}
 	return wrapStoreError(err)
