@@ -309,8 +309,14 @@ type ArchiveAttachment struct {
 	// Each shard runs an audit, or a scrub, unless its last one has started at or after this time.
 	AuditRequestTimeUnixMicro int64 `protobuf:"varint,7,opt,name=audit_request_time_unix_micro,json=auditRequestTimeUnixMicro,proto3" json:"audit_request_time_unix_micro,omitempty"`
 	ScrubRequestTimeUnixMicro int64 `protobuf:"varint,8,opt,name=scrub_request_time_unix_micro,json=scrubRequestTimeUnixMicro,proto3" json:"scrub_request_time_unix_micro,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The further fields need cluster version 6. A store whose object `identity` has a lower generation is an outdated copy.
+	Generation int64 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The endpoint in credentials_file at the time of the attachment.
+	Endpoint string `protobuf:"bytes,10,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// The bundles of a shard count once a scrub that started at or after this time has ended.
+	MoveTimeUnixMicro int64 `protobuf:"varint,11,opt,name=move_time_unix_micro,json=moveTimeUnixMicro,proto3" json:"move_time_unix_micro,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ArchiveAttachment) Reset() {
@@ -395,6 +401,27 @@ func (x *ArchiveAttachment) GetAuditRequestTimeUnixMicro() int64 {
 func (x *ArchiveAttachment) GetScrubRequestTimeUnixMicro() int64 {
 	if x != nil {
 		return x.ScrubRequestTimeUnixMicro
+	}
+	return 0
+}
+
+func (x *ArchiveAttachment) GetGeneration() int64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ArchiveAttachment) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *ArchiveAttachment) GetMoveTimeUnixMicro() int64 {
+	if x != nil {
+		return x.MoveTimeUnixMicro
 	}
 	return 0
 }
@@ -1866,7 +1893,7 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x16version_before_restart\x18\x1e \x01(\x04R\x14versionBeforeRestart\x121\n" +
 	"\x15is_fenced_for_quorums\x18\x1f \x01(\bR\x12isFencedForQuorums\x124\n" +
 	"\x16backup_time_unix_micro\x18\xd4\x02 \x01(\x03R\x13backupTimeUnixMicro\x12@\n" +
-	"\aarchive\x18\xe8\x02 \x01(\v2%.serafin.sitemap.v1.ArchiveAttachmentR\aarchive\"\xff\x02\n" +
+	"\aarchive\x18\xe8\x02 \x01(\v2%.serafin.sitemap.v1.ArchiveAttachmentR\aarchive\"\xec\x03\n" +
 	"\x11ArchiveAttachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x12)\n" +
@@ -1875,7 +1902,13 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x13is_eviction_enabled\x18\x05 \x01(\bR\x11isEvictionEnabled\x12#\n" +
 	"\ris_configured\x18\x06 \x01(\bR\fisConfigured\x12@\n" +
 	"\x1daudit_request_time_unix_micro\x18\a \x01(\x03R\x19auditRequestTimeUnixMicro\x12@\n" +
-	"\x1dscrub_request_time_unix_micro\x18\b \x01(\x03R\x19scrubRequestTimeUnixMicro\"\xf5\x02\n" +
+	"\x1dscrub_request_time_unix_micro\x18\b \x01(\x03R\x19scrubRequestTimeUnixMicro\x12\x1e\n" +
+	"\n" +
+	"generation\x18\t \x01(\x03R\n" +
+	"generation\x12\x1a\n" +
+	"\bendpoint\x18\n" +
+	" \x01(\tR\bendpoint\x12/\n" +
+	"\x14move_time_unix_micro\x18\v \x01(\x03R\x11moveTimeUnixMicro\"\xf5\x02\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x12\n" +

@@ -133,8 +133,12 @@ type ArchiveState struct {
 	TimeUnixMicro int64        `protobuf:"varint,6,opt,name=time_unix_micro,json=timeUnixMicro,proto3" json:"time_unix_micro,omitempty"`
 	Audit         *ArchivePass `protobuf:"bytes,7,opt,name=audit,proto3" json:"audit,omitempty"`
 	Scrub         *ArchivePass `protobuf:"bytes,8,opt,name=scrub,proto3" json:"scrub,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These two need cluster version 6.
+	Generation *ArchiveGeneration `protobuf:"bytes,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The group had no locator at the adoption, so the backfill finds no void one.
+	IsFirstBackfill bool `protobuf:"varint,10,opt,name=is_first_backfill,json=isFirstBackfill,proto3" json:"is_first_backfill,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveState) Reset() {
@@ -223,6 +227,75 @@ func (x *ArchiveState) GetScrub() *ArchivePass {
 	return nil
 }
 
+func (x *ArchiveState) GetGeneration() *ArchiveGeneration {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+func (x *ArchiveState) GetIsFirstBackfill() bool {
+	if x != nil {
+		return x.IsFirstBackfill
+	}
+	return false
+}
+
+// ArchiveGeneration tells the copies of an archive apart, which all have its id. It needs cluster version 6.
+type ArchiveGeneration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It rises with each move. 0 means that the archive was attached below cluster version 6.
+	Number int64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The attachment follows the configuration.
+	IsConfigured  bool `protobuf:"varint,2,opt,name=is_configured,json=isConfigured,proto3" json:"is_configured,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveGeneration) Reset() {
+	*x = ArchiveGeneration{}
+	mi := &file_internal_records_shard_archive_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveGeneration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveGeneration) ProtoMessage() {}
+
+func (x *ArchiveGeneration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_records_shard_archive_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveGeneration.ProtoReflect.Descriptor instead.
+func (*ArchiveGeneration) Descriptor() ([]byte, []int) {
+	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchiveGeneration) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ArchiveGeneration) GetIsConfigured() bool {
+	if x != nil {
+		return x.IsConfigured
+	}
+	return false
+}
+
 // ArchivePass is the progress of a periodic walk over a shard's bundles.
 type ArchivePass struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -240,7 +313,7 @@ type ArchivePass struct {
 
 func (x *ArchivePass) Reset() {
 	*x = ArchivePass{}
-	mi := &file_internal_records_shard_archive_proto_msgTypes[2]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +325,7 @@ func (x *ArchivePass) String() string {
 func (*ArchivePass) ProtoMessage() {}
 
 func (x *ArchivePass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_records_shard_archive_proto_msgTypes[2]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +338,7 @@ func (x *ArchivePass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePass.ProtoReflect.Descriptor instead.
 func (*ArchivePass) Descriptor() ([]byte, []int) {
-	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{2}
+	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchivePass) GetCursor() []byte {
@@ -324,13 +397,19 @@ type ArchiveChange struct {
 	ConfirmsArchiveLoss bool `protobuf:"varint,11,opt,name=confirms_archive_loss,json=confirmsArchiveLoss,proto3" json:"confirms_archive_loss,omitempty"`
 	// Unless 0, the new Header.peer_archive_id, under any archive_id.
 	PeerArchiveId uint64 `protobuf:"fixed64,12,opt,name=peer_archive_id,json=peerArchiveId,proto3" json:"peer_archive_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The further fields need cluster version 6. These two belong to an adoption and to peer_archive_id.
+	Generation            *ArchiveGeneration `protobuf:"bytes,13,opt,name=generation,proto3" json:"generation,omitempty"`
+	PeerArchiveGeneration *ArchiveGeneration `protobuf:"bytes,14,opt,name=peer_archive_generation,json=peerArchiveGeneration,proto3" json:"peer_archive_generation,omitempty"`
+	// Unless 0, the archive that the peer remembers of this site. It becomes Header.former_archive_id if the group has forgotten it.
+	FormerArchiveId         uint64             `protobuf:"fixed64,15,opt,name=former_archive_id,json=formerArchiveId,proto3" json:"former_archive_id,omitempty"`
+	FormerArchiveGeneration *ArchiveGeneration `protobuf:"bytes,16,opt,name=former_archive_generation,json=formerArchiveGeneration,proto3" json:"former_archive_generation,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_internal_records_shard_archive_proto_msgTypes[3]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +421,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_records_shard_archive_proto_msgTypes[3]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +434,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{3}
+	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveChange) GetArchiveId() uint64 {
@@ -442,6 +521,34 @@ func (x *ArchiveChange) GetPeerArchiveId() uint64 {
 	return 0
 }
 
+func (x *ArchiveChange) GetGeneration() *ArchiveGeneration {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+func (x *ArchiveChange) GetPeerArchiveGeneration() *ArchiveGeneration {
+	if x != nil {
+		return x.PeerArchiveGeneration
+	}
+	return nil
+}
+
+func (x *ArchiveChange) GetFormerArchiveId() uint64 {
+	if x != nil {
+		return x.FormerArchiveId
+	}
+	return 0
+}
+
+func (x *ArchiveChange) GetFormerArchiveGeneration() *ArchiveGeneration {
+	if x != nil {
+		return x.FormerArchiveGeneration
+	}
+	return nil
+}
+
 // LocatorChange applies only if the envelope's locator, void or not, equals previous.
 type LocatorChange struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -457,7 +564,7 @@ type LocatorChange struct {
 
 func (x *LocatorChange) Reset() {
 	*x = LocatorChange{}
-	mi := &file_internal_records_shard_archive_proto_msgTypes[4]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +576,7 @@ func (x *LocatorChange) String() string {
 func (*LocatorChange) ProtoMessage() {}
 
 func (x *LocatorChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_records_shard_archive_proto_msgTypes[4]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +589,7 @@ func (x *LocatorChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocatorChange.ProtoReflect.Descriptor instead.
 func (*LocatorChange) Descriptor() ([]byte, []int) {
-	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{4}
+	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LocatorChange) GetEnvelopeKey() []byte {
@@ -524,7 +631,7 @@ type BundledFile struct {
 
 func (x *BundledFile) Reset() {
 	*x = BundledFile{}
-	mi := &file_internal_records_shard_archive_proto_msgTypes[5]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +643,7 @@ func (x *BundledFile) String() string {
 func (*BundledFile) ProtoMessage() {}
 
 func (x *BundledFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_records_shard_archive_proto_msgTypes[5]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +656,7 @@ func (x *BundledFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundledFile.ProtoReflect.Descriptor instead.
 func (*BundledFile) Descriptor() ([]byte, []int) {
-	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{5}
+	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BundledFile) GetKey() []byte {
@@ -577,7 +684,7 @@ type QueueRow struct {
 
 func (x *QueueRow) Reset() {
 	*x = QueueRow{}
-	mi := &file_internal_records_shard_archive_proto_msgTypes[6]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +696,7 @@ func (x *QueueRow) String() string {
 func (*QueueRow) ProtoMessage() {}
 
 func (x *QueueRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_records_shard_archive_proto_msgTypes[6]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +709,7 @@ func (x *QueueRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueRow.ProtoReflect.Descriptor instead.
 func (*QueueRow) Descriptor() ([]byte, []int) {
-	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{6}
+	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QueueRow) GetTimeUnixMicro() int64 {
@@ -630,7 +737,7 @@ type BackfillProgress struct {
 
 func (x *BackfillProgress) Reset() {
 	*x = BackfillProgress{}
-	mi := &file_internal_records_shard_archive_proto_msgTypes[7]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +749,7 @@ func (x *BackfillProgress) String() string {
 func (*BackfillProgress) ProtoMessage() {}
 
 func (x *BackfillProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_records_shard_archive_proto_msgTypes[7]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +762,7 @@ func (x *BackfillProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillProgress.ProtoReflect.Descriptor instead.
 func (*BackfillProgress) Descriptor() ([]byte, []int) {
-	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{7}
+	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackfillProgress) GetCursor() []byte {
@@ -683,7 +790,7 @@ type BundleRecord struct {
 
 func (x *BundleRecord) Reset() {
 	*x = BundleRecord{}
-	mi := &file_internal_records_shard_archive_proto_msgTypes[8]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +802,7 @@ func (x *BundleRecord) String() string {
 func (*BundleRecord) ProtoMessage() {}
 
 func (x *BundleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_records_shard_archive_proto_msgTypes[8]
+	mi := &file_internal_records_shard_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +815,7 @@ func (x *BundleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleRecord.ProtoReflect.Descriptor instead.
 func (*BundleRecord) Descriptor() ([]byte, []int) {
-	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{8}
+	return file_internal_records_shard_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BundleRecord) GetSteps() [][]byte {
@@ -735,7 +842,7 @@ const file_internal_records_shard_archive_proto_rawDesc = "" +
 	"\n" +
 	"file_table\x18\x06 \x01(\fR\tfileTable\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\a \x01(\bR\tisDamaged\"\x86\x03\n" +
+	"is_damaged\x18\a \x01(\bR\tisDamaged\"\xf7\x03\n" +
 	"\fArchiveState\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12,\n" +
@@ -745,14 +852,22 @@ const file_internal_records_shard_archive_proto_rawDesc = "" +
 	"\x15damaged_locator_count\x18\x05 \x01(\x03R\x13damagedLocatorCount\x12&\n" +
 	"\x0ftime_unix_micro\x18\x06 \x01(\x03R\rtimeUnixMicro\x123\n" +
 	"\x05audit\x18\a \x01(\v2\x1d.serafin.shard.v1.ArchivePassR\x05audit\x123\n" +
-	"\x05scrub\x18\b \x01(\v2\x1d.serafin.shard.v1.ArchivePassR\x05scrubB\x12\n" +
-	"\x10_backfill_cursor\"\xfb\x01\n" +
+	"\x05scrub\x18\b \x01(\v2\x1d.serafin.shard.v1.ArchivePassR\x05scrub\x12C\n" +
+	"\n" +
+	"generation\x18\t \x01(\v2#.serafin.shard.v1.ArchiveGenerationR\n" +
+	"generation\x12*\n" +
+	"\x11is_first_backfill\x18\n" +
+	" \x01(\bR\x0fisFirstBackfillB\x12\n" +
+	"\x10_backfill_cursor\"P\n" +
+	"\x11ArchiveGeneration\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x03R\x06number\x12#\n" +
+	"\ris_configured\x18\x02 \x01(\bR\fisConfigured\"\xfb\x01\n" +
 	"\vArchivePass\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x121\n" +
 	"\x15start_time_unix_micro\x18\x02 \x01(\x03R\x12startTimeUnixMicro\x12D\n" +
 	"\x1fcompleted_start_time_unix_micro\x18\x03 \x01(\x03R\x1bcompletedStartTimeUnixMicro\x12#\n" +
 	"\runknown_count\x18\x04 \x01(\x03R\funknownCount\x126\n" +
-	"\x17completed_unknown_count\x18\x05 \x01(\x03R\x15completedUnknownCount\"\x9a\x05\n" +
+	"\x17completed_unknown_count\x18\x05 \x01(\x03R\x15completedUnknownCount\"\xc9\a\n" +
 	"\rArchiveChange\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12\x1f\n" +
@@ -768,7 +883,13 @@ const file_internal_records_shard_archive_proto_rawDesc = "" +
 	"\x05scrub\x18\n" +
 	" \x01(\v2\x1d.serafin.shard.v1.ArchivePassR\x05scrub\x122\n" +
 	"\x15confirms_archive_loss\x18\v \x01(\bR\x13confirmsArchiveLoss\x12&\n" +
-	"\x0fpeer_archive_id\x18\f \x01(\x06R\rpeerArchiveId\"\xcd\x01\n" +
+	"\x0fpeer_archive_id\x18\f \x01(\x06R\rpeerArchiveId\x12C\n" +
+	"\n" +
+	"generation\x18\r \x01(\v2#.serafin.shard.v1.ArchiveGenerationR\n" +
+	"generation\x12[\n" +
+	"\x17peer_archive_generation\x18\x0e \x01(\v2#.serafin.shard.v1.ArchiveGenerationR\x15peerArchiveGeneration\x12*\n" +
+	"\x11former_archive_id\x18\x0f \x01(\x06R\x0fformerArchiveId\x12_\n" +
+	"\x19former_archive_generation\x18\x10 \x01(\v2#.serafin.shard.v1.ArchiveGenerationR\x17formerArchiveGeneration\"\xcd\x01\n" +
 	"\rLocatorChange\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x125\n" +
 	"\bprevious\x18\x02 \x01(\v2\x19.serafin.shard.v1.LocatorR\bprevious\x12-\n" +
@@ -800,36 +921,41 @@ func file_internal_records_shard_archive_proto_rawDescGZIP() []byte {
 	return file_internal_records_shard_archive_proto_rawDescData
 }
 
-var file_internal_records_shard_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_records_shard_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_records_shard_archive_proto_goTypes = []any{
-	(*Locator)(nil),          // 0: serafin.shard.v1.Locator
-	(*ArchiveState)(nil),     // 1: serafin.shard.v1.ArchiveState
-	(*ArchivePass)(nil),      // 2: serafin.shard.v1.ArchivePass
-	(*ArchiveChange)(nil),    // 3: serafin.shard.v1.ArchiveChange
-	(*LocatorChange)(nil),    // 4: serafin.shard.v1.LocatorChange
-	(*BundledFile)(nil),      // 5: serafin.shard.v1.BundledFile
-	(*QueueRow)(nil),         // 6: serafin.shard.v1.QueueRow
-	(*BackfillProgress)(nil), // 7: serafin.shard.v1.BackfillProgress
-	(*BundleRecord)(nil),     // 8: serafin.shard.v1.BundleRecord
+	(*Locator)(nil),           // 0: serafin.shard.v1.Locator
+	(*ArchiveState)(nil),      // 1: serafin.shard.v1.ArchiveState
+	(*ArchiveGeneration)(nil), // 2: serafin.shard.v1.ArchiveGeneration
+	(*ArchivePass)(nil),       // 3: serafin.shard.v1.ArchivePass
+	(*ArchiveChange)(nil),     // 4: serafin.shard.v1.ArchiveChange
+	(*LocatorChange)(nil),     // 5: serafin.shard.v1.LocatorChange
+	(*BundledFile)(nil),       // 6: serafin.shard.v1.BundledFile
+	(*QueueRow)(nil),          // 7: serafin.shard.v1.QueueRow
+	(*BackfillProgress)(nil),  // 8: serafin.shard.v1.BackfillProgress
+	(*BundleRecord)(nil),      // 9: serafin.shard.v1.BundleRecord
 }
 var file_internal_records_shard_archive_proto_depIdxs = []int32{
-	2,  // 0: serafin.shard.v1.ArchiveState.audit:type_name -> serafin.shard.v1.ArchivePass
-	2,  // 1: serafin.shard.v1.ArchiveState.scrub:type_name -> serafin.shard.v1.ArchivePass
-	4,  // 2: serafin.shard.v1.ArchiveChange.locators:type_name -> serafin.shard.v1.LocatorChange
-	6,  // 3: serafin.shard.v1.ArchiveChange.settled_due_rows:type_name -> serafin.shard.v1.QueueRow
-	6,  // 4: serafin.shard.v1.ArchiveChange.settled_erasure_rows:type_name -> serafin.shard.v1.QueueRow
-	6,  // 5: serafin.shard.v1.ArchiveChange.added_due_rows:type_name -> serafin.shard.v1.QueueRow
-	7,  // 6: serafin.shard.v1.ArchiveChange.backfill:type_name -> serafin.shard.v1.BackfillProgress
-	2,  // 7: serafin.shard.v1.ArchiveChange.audit:type_name -> serafin.shard.v1.ArchivePass
-	2,  // 8: serafin.shard.v1.ArchiveChange.scrub:type_name -> serafin.shard.v1.ArchivePass
-	0,  // 9: serafin.shard.v1.LocatorChange.previous:type_name -> serafin.shard.v1.Locator
-	0,  // 10: serafin.shard.v1.LocatorChange.next:type_name -> serafin.shard.v1.Locator
-	5,  // 11: serafin.shard.v1.LocatorChange.files:type_name -> serafin.shard.v1.BundledFile
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 0: serafin.shard.v1.ArchiveState.audit:type_name -> serafin.shard.v1.ArchivePass
+	3,  // 1: serafin.shard.v1.ArchiveState.scrub:type_name -> serafin.shard.v1.ArchivePass
+	2,  // 2: serafin.shard.v1.ArchiveState.generation:type_name -> serafin.shard.v1.ArchiveGeneration
+	5,  // 3: serafin.shard.v1.ArchiveChange.locators:type_name -> serafin.shard.v1.LocatorChange
+	7,  // 4: serafin.shard.v1.ArchiveChange.settled_due_rows:type_name -> serafin.shard.v1.QueueRow
+	7,  // 5: serafin.shard.v1.ArchiveChange.settled_erasure_rows:type_name -> serafin.shard.v1.QueueRow
+	7,  // 6: serafin.shard.v1.ArchiveChange.added_due_rows:type_name -> serafin.shard.v1.QueueRow
+	8,  // 7: serafin.shard.v1.ArchiveChange.backfill:type_name -> serafin.shard.v1.BackfillProgress
+	3,  // 8: serafin.shard.v1.ArchiveChange.audit:type_name -> serafin.shard.v1.ArchivePass
+	3,  // 9: serafin.shard.v1.ArchiveChange.scrub:type_name -> serafin.shard.v1.ArchivePass
+	2,  // 10: serafin.shard.v1.ArchiveChange.generation:type_name -> serafin.shard.v1.ArchiveGeneration
+	2,  // 11: serafin.shard.v1.ArchiveChange.peer_archive_generation:type_name -> serafin.shard.v1.ArchiveGeneration
+	2,  // 12: serafin.shard.v1.ArchiveChange.former_archive_generation:type_name -> serafin.shard.v1.ArchiveGeneration
+	0,  // 13: serafin.shard.v1.LocatorChange.previous:type_name -> serafin.shard.v1.Locator
+	0,  // 14: serafin.shard.v1.LocatorChange.next:type_name -> serafin.shard.v1.Locator
+	6,  // 15: serafin.shard.v1.LocatorChange.files:type_name -> serafin.shard.v1.BundledFile
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_records_shard_archive_proto_init() }
@@ -838,14 +964,14 @@ func file_internal_records_shard_archive_proto_init() {
 		return
 	}
 	file_internal_records_shard_archive_proto_msgTypes[1].OneofWrappers = []any{}
-	file_internal_records_shard_archive_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_records_shard_archive_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_records_shard_archive_proto_rawDesc), len(file_internal_records_shard_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

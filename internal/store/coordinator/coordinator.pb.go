@@ -106,8 +106,10 @@ type Summary struct {
 	// The nodes that are draining or cannot serve.
 	UnreadyCount      int32      `protobuf:"varint,66,opt,name=unready_count,json=unreadyCount,proto3" json:"unready_count,omitempty"`
 	NonvotingReplicas []*Replica `protobuf:"bytes,80,rep,name=nonvoting_replicas,json=nonvotingReplicas,proto3" json:"nonvoting_replicas,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// One element per node.
+	ArchiveViews  []*ArchiveView `protobuf:"bytes,360,rep,name=archive_views,json=archiveViews,proto3" json:"archive_views,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -266,6 +268,13 @@ func (x *Summary) GetNonvotingReplicas() []*Replica {
 	return nil
 }
 
+func (x *Summary) GetArchiveViews() []*ArchiveView {
+	if x != nil {
+		return x.ArchiveViews
+	}
+	return nil
+}
+
 // Replica identifies the replica of a shard on a node.
 type Replica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -319,6 +328,67 @@ func (x *Replica) GetNode() uint32 {
 	return 0
 }
 
+// ArchiveView is an archiveapi.NodeView.
+type ArchiveView struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ArchiveId         uint64                 `protobuf:"fixed64,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	MoveTimeUnixMicro int64                  `protobuf:"varint,2,opt,name=move_time_unix_micro,json=moveTimeUnixMicro,proto3" json:"move_time_unix_micro,omitempty"`
+	Error             string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ArchiveView) Reset() {
+	*x = ArchiveView{}
+	mi := &file_internal_store_coordinator_coordinator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveView) ProtoMessage() {}
+
+func (x *ArchiveView) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_coordinator_coordinator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveView.ProtoReflect.Descriptor instead.
+func (*ArchiveView) Descriptor() ([]byte, []int) {
+	return file_internal_store_coordinator_coordinator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ArchiveView) GetArchiveId() uint64 {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return 0
+}
+
+func (x *ArchiveView) GetMoveTimeUnixMicro() int64 {
+	if x != nil {
+		return x.MoveTimeUnixMicro
+	}
+	return 0
+}
+
+func (x *ArchiveView) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 var File_internal_store_coordinator_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_store_coordinator_coordinator_proto_rawDesc = "" +
@@ -326,7 +396,7 @@ const file_internal_store_coordinator_coordinator_proto_rawDesc = "" +
 	",internal/store/coordinator/coordinator.proto\x12\x16serafin.coordinator.v1\x1a!internal/records/shard/call.proto\"`\n" +
 	"\x0eSummaryRequest\x12'\n" +
 	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\x12%\n" +
-	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\xc3\x06\n" +
+	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\x8e\a\n" +
 	"\aSummary\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.serafin.shard.v1.SummaryR\x06shards\x12\x1d\n" +
 	"\n" +
@@ -348,10 +418,16 @@ const file_internal_store_coordinator_coordinator_proto_rawDesc = "" +
 	"\x12space_margin_count\x18@ \x01(\x05R\x10spaceMarginCount\x12%\n" +
 	"\x0edraining_count\x18A \x01(\x05R\rdrainingCount\x12#\n" +
 	"\runready_count\x18B \x01(\x05R\funreadyCount\x12N\n" +
-	"\x12nonvoting_replicas\x18P \x03(\v2\x1f.serafin.coordinator.v1.ReplicaR\x11nonvotingReplicas\"3\n" +
+	"\x12nonvoting_replicas\x18P \x03(\v2\x1f.serafin.coordinator.v1.ReplicaR\x11nonvotingReplicas\x12I\n" +
+	"\rarchive_views\x18\xe8\x02 \x03(\v2#.serafin.coordinator.v1.ArchiveViewR\farchiveViews\"3\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\rR\x04nodeB2Z0serafin.example/store/internal/store/coordinatorb\x06proto3"
+	"\x04node\x18\x02 \x01(\rR\x04node\"s\n" +
+	"\vArchiveView\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12/\n" +
+	"\x14move_time_unix_micro\x18\x02 \x01(\x03R\x11moveTimeUnixMicro\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05errorB2Z0serafin.example/store/internal/store/coordinatorb\x06proto3"
 
 var (
 	file_internal_store_coordinator_coordinator_proto_rawDescOnce sync.Once
@@ -365,21 +441,23 @@ func file_internal_store_coordinator_coordinator_proto_rawDescGZIP() []byte {
 	return file_internal_store_coordinator_coordinator_proto_rawDescData
 }
 
-var file_internal_store_coordinator_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_store_coordinator_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_store_coordinator_coordinator_proto_goTypes = []any{
 	(*SummaryRequest)(nil), // 0: serafin.coordinator.v1.SummaryRequest
 	(*Summary)(nil),        // 1: serafin.coordinator.v1.Summary
 	(*Replica)(nil),        // 2: serafin.coordinator.v1.Replica
-	(*shard.Summary)(nil),  // 3: serafin.shard.v1.Summary
+	(*ArchiveView)(nil),    // 3: serafin.coordinator.v1.ArchiveView
+	(*shard.Summary)(nil),  // 4: serafin.shard.v1.Summary
 }
 var file_internal_store_coordinator_coordinator_proto_depIdxs = []int32{
-	3, // 0: serafin.coordinator.v1.Summary.shards:type_name -> serafin.shard.v1.Summary
+	4, // 0: serafin.coordinator.v1.Summary.shards:type_name -> serafin.shard.v1.Summary
 	2, // 1: serafin.coordinator.v1.Summary.nonvoting_replicas:type_name -> serafin.coordinator.v1.Replica
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: serafin.coordinator.v1.Summary.archive_views:type_name -> serafin.coordinator.v1.ArchiveView
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_coordinator_coordinator_proto_init() }
@@ -393,7 +471,7 @@ func file_internal_store_coordinator_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_coordinator_coordinator_proto_rawDesc), len(file_internal_store_coordinator_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
