@@ -110,6 +110,18 @@ func NewTenant(name string) Tenant {
 	return Tenant(digest[:])
 }
 
+// ParseTenant accepts the hexadecimal form of a Tenant.
+func ParseTenant(text string) (_ Tenant, isValid bool) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != len(Tenant{}) {
+		return Tenant{}, false
+	}
+	return Tenant(decoded), true
+}
+
+// GetAlias returns the tenant whose name is the hexadecimal form of t, which stands for an unknown name in lists.
+func (t Tenant) GetAlias() Tenant { return NewTenant(hex.EncodeToString(t[:])) }
+
 // AuditTenant owns the records of the audit log, which are envelopes without files. No token can name it, because its name is not UTF-8.
 var AuditTenant = NewTenant("\xffaudit")
 

@@ -30,7 +30,7 @@ type envelopeCopier struct {
 	sealKeys    sealKeyCopier
 	sharing     *sharingDetector
 	storedRoots *oncePerFile
-	// storedPolicies spares the repository a read for each shard's copy of a tenant's policy.
+	// storedPolicies has the result of each latest update, and spares the repository a read for each shard's copy of a tenant's policy.
 	storedPolicies *lru.Cache[ids.EnvelopeKey, *custody.Policy]
 	policyMutexes  [maxActiveShardCount]syncutil.ChannelMutex
 }
@@ -40,25 +40,6 @@ func newEnvelopeCopier(session Session, progress *progress, sharing *sharingDete
 		Session: session, progress: progress, isRepair: isRepair, sealKeys: sealKeyCopier{session: session}, sharing: sharing,
 		storedRoots: newOncePerFile(), storedPolicies: newFileCache[ids.EnvelopeKey, *custody.Policy](),
 	}
-}
-
-func (c *envelopeCopier) copyPolicy(ctx context.Context, subject ids.EnvelopeKey, live *custody.Policy) error {
-	mutex := &c.policyMutexes[int(subject[0]^subject.GetID().Digest[0])%len(c.policyMutexes)]
-	mutex.Lock()
-	defer mutex.Unlock()
-	stored, _ := c.storedPolicies.Get(subject)
-	if stored != nil && stored.Includes(live) {
-		return nil
-	}
-	entry, isChanged, err := c.Repository.JoinPolicy(ctx, subject, live, c.isRepair)
-	if err != nil {
-		return suggestRepair(err)
-	}
-	c.recorder.RecordPolicy(entry)
-	if c.storedPolicies.Add(subject, custody.Join(stored, live)); isChanged {
-		c.progress.countOutcome(OutcomePolicies)
-	}
-	return nil
 }
 
 // copySteps takes an entry that was listed before record was read. It deletes a bundle only once one that contains it is stored.

@@ -11,10 +11,8 @@ import (
 	"github.com/go-jose/go-jose/v4"
 	"golang.org/x/sync/semaphore"
 
-	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/backup/repository"
 	"serafin.example/store/internal/domain/backupapi"
-	"serafin.example/store/internal/domain/custody"
 )
 
 // Authority signs the key changes of a restore. *admin.KeyAdministrator implements it.
@@ -180,7 +178,7 @@ func (r *restore) importSelection(ctx context.Context, cluster backupapi.Cluster
 		return fmt.Errorf("import the public seal keys: %w", err)
 	}
 	r.setStage("Restoring holds and policies")
-	if err := r.visitPolicies(ctx, r.options.Selection, r.importPolicy); err != nil {
+	if err := r.importPolicies(ctx, cluster); err != nil {
 		return fmt.Errorf("restore holds and policies: %w", err)
 	}
 	for _, pass := range []struct {
@@ -216,17 +214,4 @@ func (r *restore) importSealKeys(ctx context.Context, live jose.JSONWebKeySet) e
 		}
 	}
 	return nil
-}
-
-func (r *restore) importPolicy(ctx context.Context, subject ids.EnvelopeKey, policy *custody.Policy, err error) error {
-	if errors.Is(err, repository.ErrDamaged) && r.options.SkipsDamage {
-		err = nil // checkSelection has reported it, and policy has the intact objects.
-	}
-	if err != nil || policy == nil {
-		return err
-	}
-	if err = r.Cluster.RestorePolicy(ctx, subject, policy); err == nil {
-		r.countOutcome(OutcomePolicies)
-	}
-	return err
 }

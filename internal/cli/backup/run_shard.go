@@ -108,7 +108,7 @@ func (s *shardRun) scanSite(ctx context.Context, site ids.Site, mayScanAll bool)
 		return false, err
 	}
 	if _, err := s.Cluster.ScanShard(ctx, site, s.shard, backupapi.ScanMode_SCAN_MODE_POLICIES, s.cursor, func(subject ids.EnvelopeKey, item *backupapi.ScanItem) error {
-		return cmp.Or(s.copier.copyPolicy(ctx, subject, item.Policy), s.abortAfterError(s.checkpoints.limitPendingRecords(ctx)))
+		return cmp.Or(s.copier.copyPolicy(ctx, site, subject, item.Policy), s.abortAfterError(s.checkpoints.limitPendingRecords(ctx)))
 	}); err != nil {
 		return false, err
 	}

@@ -53,14 +53,17 @@ type Verifier struct {
 // Revocations selects the tokens that are permanently rejected.
 type Revocations struct {
 	TokenIDs map[string]bool
-	// TimesByTenantName has the time up to which all tokens issued for a tenant are revoked.
+	// TimesByTenantName has the time up to which all tokens issued for a tenant are revoked. A hexadecimal id stands for a name.
 	TimesByTenantName map[string]time.Time
 }
 
 // IsRevoked takes a token without a time of issue as older than every revocation.
 func (r Revocations) IsRevoked(token TokenInfo) bool {
-	revocationTime, isTenantListed := r.TimesByTenantName[token.TenantName]
-	return r.TokenIDs[token.ID] || isTenantListed && !token.IssuedAt.After(revocationTime)
+	isRevokedAs := func(name string) bool {
+		revocationTime, isListed := r.TimesByTenantName[name]
+		return isListed && !token.IssuedAt.After(revocationTime)
+	}
+	return r.TokenIDs[token.ID] || len(r.TimesByTenantName) > 0 && (isRevokedAs(token.TenantName) || isRevokedAs(fmt.Sprintf("%x", ids.NewTenant(token.TenantName))))
 }
 
 // policy is replaced together with its cache, so a cache hit needs no check for revocation.

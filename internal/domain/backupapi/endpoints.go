@@ -21,7 +21,8 @@ const (
 	ShardsPath = ClusterPath + "/shards/"
 	// EnvelopesPath and the result of FormatKey return a Record. A PUT restores one, and returns a Comparison.
 	EnvelopesPath = ClusterPath + "/envelopes/"
-	// PoliciesPath and the result of FormatKey take a custody.Policy by PUT, and join it with that of the envelope or tenant.
+	// PoliciesPath and the result of FormatKey return the custody.Policy of an envelope or a tenant. A PUT adds the active
+	// placements of one, and returns the result.
 	PoliciesPath = ClusterPath + "/policies/"
 	// FileSuffix follows the path of an envelope, and downloads or uploads the file that HashParameter names.
 	FileSuffix = "/file"

@@ -22,7 +22,7 @@ const (
 )
 
 // Policy belongs to an envelope, which has only holds, or to a tenant. A change is also a Policy.
-// A revision is a time in Unix microseconds that exceeds every revision that its writer has seen.
+// A revision is a time in Unix microseconds that exceeds every revision that its writer has seen. It orders quotas, and is the condition of a release.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In ascending order of hold_name, then retention_microseconds.
@@ -99,12 +99,14 @@ type Restriction struct {
 	// Exactly one of these two is set.
 	HoldName              string `protobuf:"bytes,1,opt,name=hold_name,json=holdName,proto3" json:"hold_name,omitempty"`
 	RetentionMicroseconds int64  `protobuf:"varint,2,opt,name=retention_microseconds,json=retentionMicroseconds,proto3" json:"retention_microseconds,omitempty"`
-	// The revision of the latest placement.
+	// The highest revision of a placement.
 	PlacedRevision int64 `protobuf:"varint,3,opt,name=placed_revision,json=placedRevision,proto3" json:"placed_revision,omitempty"`
-	// The latest placed_revision that a release has seen.
+	// With placements, it is placed_revision if none of them is active, and otherwise 0.
 	ReleasedRevision int64 `protobuf:"varint,4,opt,name=released_revision,json=releasedRevision,proto3" json:"released_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In ascending order of writer_id. If there are none, the two revisions are the sequence numbers of writer 0.
+	Placements    []*Placement `protobuf:"bytes,5,rep,name=placements,proto3" json:"placements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restriction) Reset() {
@@ -165,6 +167,77 @@ func (x *Restriction) GetReleasedRevision() int64 {
 	return 0
 }
 
+func (x *Restriction) GetPlacements() []*Placement {
+	if x != nil {
+		return x.Placements
+	}
+	return nil
+}
+
+// Placement has the placements of one restriction by one writer. It is active while placed_sequence exceeds released_sequence.
+type Placement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number for each start of a node, or 0 for all placements from before cluster version 6.
+	WriterId uint64 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	// The sequence number of the writer's latest placement.
+	PlacedSequence int64 `protobuf:"varint,2,opt,name=placed_sequence,json=placedSequence,proto3" json:"placed_sequence,omitempty"`
+	// The highest placed_sequence that a release has read.
+	ReleasedSequence int64 `protobuf:"varint,3,opt,name=released_sequence,json=releasedSequence,proto3" json:"released_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_internal_domain_custody_custody_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_domain_custody_custody_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_internal_domain_custody_custody_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Placement) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
+	}
+	return 0
+}
+
+func (x *Placement) GetPlacedSequence() int64 {
+	if x != nil {
+		return x.PlacedSequence
+	}
+	return 0
+}
+
+func (x *Placement) GetReleasedSequence() int64 {
+	if x != nil {
+		return x.ReleasedSequence
+	}
+	return 0
+}
+
 // Usage is what a tenant stores in one shard.
 type Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -182,7 +255,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_domain_custody_custody_proto_msgTypes[2]
+	mi := &file_internal_domain_custody_custody_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +267,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_domain_custody_custody_proto_msgTypes[2]
+	mi := &file_internal_domain_custody_custody_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +280,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_domain_custody_custody_proto_rawDescGZIP(), []int{2}
+	return file_internal_domain_custody_custody_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Usage) GetTenant() []byte {
@@ -256,12 +329,19 @@ const file_internal_domain_custody_custody_proto_rawDesc = "" +
 	"quotaBytes\x12%\n" +
 	"\x0equota_revision\x18\x03 \x01(\x03R\rquotaRevision\x12\x1f\n" +
 	"\vtenant_name\x18\x04 \x01(\tR\n" +
-	"tenantName\"\xb7\x01\n" +
+	"tenantName\"\xf6\x01\n" +
 	"\vRestriction\x12\x1b\n" +
 	"\thold_name\x18\x01 \x01(\tR\bholdName\x125\n" +
 	"\x16retention_microseconds\x18\x02 \x01(\x03R\x15retentionMicroseconds\x12'\n" +
 	"\x0fplaced_revision\x18\x03 \x01(\x03R\x0eplacedRevision\x12+\n" +
-	"\x11released_revision\x18\x04 \x01(\x03R\x10releasedRevision\"\xb7\x01\n" +
+	"\x11released_revision\x18\x04 \x01(\x03R\x10releasedRevision\x12=\n" +
+	"\n" +
+	"placements\x18\x05 \x03(\v2\x1d.serafin.custody.v1.PlacementR\n" +
+	"placements\"~\n" +
+	"\tPlacement\x12\x1b\n" +
+	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12'\n" +
+	"\x0fplaced_sequence\x18\x02 \x01(\x03R\x0eplacedSequence\x12+\n" +
+	"\x11released_sequence\x18\x03 \x01(\x03R\x10releasedSequence\"\xb7\x01\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12%\n" +
 	"\x0eenvelope_count\x18\x02 \x01(\x03R\renvelopeCount\x12\x1d\n" +
@@ -285,19 +365,21 @@ func file_internal_domain_custody_custody_proto_rawDescGZIP() []byte {
 	return file_internal_domain_custody_custody_proto_rawDescData
 }
 
-var file_internal_domain_custody_custody_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_domain_custody_custody_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_domain_custody_custody_proto_goTypes = []any{
 	(*Policy)(nil),      // 0: serafin.custody.v1.Policy
 	(*Restriction)(nil), // 1: serafin.custody.v1.Restriction
-	(*Usage)(nil),       // 2: serafin.custody.v1.Usage
+	(*Placement)(nil),   // 2: serafin.custody.v1.Placement
+	(*Usage)(nil),       // 3: serafin.custody.v1.Usage
 }
 var file_internal_domain_custody_custody_proto_depIdxs = []int32{
 	1, // 0: serafin.custody.v1.Policy.restrictions:type_name -> serafin.custody.v1.Restriction
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: serafin.custody.v1.Restriction.placements:type_name -> serafin.custody.v1.Placement
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_domain_custody_custody_proto_init() }
@@ -305,14 +387,14 @@ func file_internal_domain_custody_custody_proto_init() {
 	if File_internal_domain_custody_custody_proto != nil {
 		return
 	}
-	file_internal_domain_custody_custody_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_domain_custody_custody_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_domain_custody_custody_proto_rawDesc), len(file_internal_domain_custody_custody_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,7 +20,7 @@ import (
 func applyUpdate(t *testing.T, current *Policy, update TenantUpdate) *Policy {
 	t.Helper()
 	update.SeenRevision = current.GetRevision()
-	next, failure := update.ApplyTo(current, 0)
+	next, failure := update.ApplyTo(current, NewPlacementSource().NewPlacement(), 0)
 	require.Nil(t, failure)
 	return next
 }
@@ -36,20 +36,10 @@ func TestLateUpdateEndsNoLaterRestriction(t *testing.T) {
 		require.Equal(t, []any{[]string{"case"}, time.Hour}, []any{joined.ListHolds(), joined.GetRetention()})
 		for _, repeated := range []TenantUpdate{{ReleasedHolds: weakening.ReleasedHolds}, {Retention: weakening.Retention, AllowsShorterRetention: true}} {
 			repeated.SeenRevision = first.GetRevision()
-			_, failure := repeated.ApplyTo(joined, 0)
+			_, failure := repeated.ApplyTo(joined, nil, 0)
 			require.Equal(t, problem.VersionConflict, failure.Code)
 		}
 	}
-}
-
-func TestReleasedHoldsAreBounded(t *testing.T) {
-	policy := applyUpdate(t, nil, TenantUpdate{Holds: []string{"oldest"}})
-	for index := range 2 * maxReleasedCount {
-		names := []string{fmt.Sprint(index)}
-		policy = applyUpdate(t, applyUpdate(t, policy, TenantUpdate{Holds: names}), TenantUpdate{ReleasedHolds: names})
-	}
-	require.Len(t, policy.Restrictions, maxReleasedCount+1)
-	require.Equal(t, []string{"oldest"}, policy.ListHolds())
 }
 
 func TestCheckHoldName(t *testing.T) {

@@ -1,7 +1,7 @@
 // Package custody holds the rules of legal holds, retention periods, quotas and usage. It performs no I/O.
 //
 // Copies of a Policy are combined by Join, in any order and any number of times, with the same result. A release names
-// the placement that it ends, so a late or repeated release cannot end a later placement.
+// the placements that it ends by their writers and sequence numbers, so no delay, repeat or clock lets it end a later one.
 package custody
 
 import (
@@ -22,8 +22,8 @@ const (
 	MaxHoldNameLength = 255
 	// MaxHoldCount is the limit for the active holds of one envelope or tenant.
 	MaxHoldCount = 100
-	// maxReleasedCount bounds the released restrictions of a Policy. Join with an old copy reactivates one that was dropped.
-	maxReleasedCount = 256
+	// maxPolicySize is the encoded size beyond which a policy takes no further placement, because no release is forgotten.
+	maxPolicySize = 512 << 10
 	// maxRevision leaves room for GetNextRevision.
 	maxRevision = 1 << 62
 )
@@ -38,25 +38,6 @@ func CheckHoldName(name string) *problem.Error {
 	return nil
 }
 
-// IsActive reports whether the restriction prevents purges. r may be nil.
-func (r *Restriction) IsActive() bool { return r.GetPlacedRevision() > r.GetReleasedRevision() }
-
-// NewRelease returns the change that ends this placement.
-func (r *Restriction) NewRelease() *Restriction {
-	release := proto.CloneOf(r)
-	release.ReleasedRevision = r.PlacedRevision
-	return release
-}
-
-func (r *Restriction) isValid() bool {
-	hasOneKind := r.HoldName == "" && r.RetentionMicroseconds > 0 || r.RetentionMicroseconds == 0 && CheckHoldName(r.HoldName) == nil
-	return hasOneKind && 0 <= r.ReleasedRevision && r.ReleasedRevision <= r.PlacedRevision && r.PlacedRevision < maxRevision
-}
-
-func compareRestrictions(a, b *Restriction) int {
-	return cmp.Or(strings.Compare(a.HoldName, b.HoldName), cmp.Compare(a.RetentionMicroseconds, b.RetentionMicroseconds))
-}
-
 // IsValid reports whether a policy from another process can be stored. It is false for nil.
 func (p *Policy) IsValid() bool {
 	return p != nil && p.QuotaBytes >= 0 && p.QuotaRevision < maxRevision && utf8.ValidString(p.TenantName) &&
@@ -66,30 +47,32 @@ func (p *Policy) IsValid() bool {
 // Join returns a new policy with every placement and release of policies, any of which may be nil.
 func Join(policies ...*Policy) *Policy {
 	joined := &Policy{}
+	var all []*Restriction
 	for _, policy := range policies {
-		for _, added := range policy.GetRestrictions() {
-			index, isFound := slices.BinarySearchFunc(joined.Restrictions, added, compareRestrictions)
-			if !isFound {
-				joined.Restrictions = slices.Insert(joined.Restrictions, index, &Restriction{HoldName: added.HoldName, RetentionMicroseconds: added.RetentionMicroseconds})
-			}
-			r := joined.Restrictions[index]
-			r.PlacedRevision, r.ReleasedRevision = max(r.PlacedRevision, added.PlacedRevision), max(r.ReleasedRevision, added.ReleasedRevision)
-		}
+		all = append(all, policy.GetRestrictions()...)
 		if cmp.Or(cmp.Compare(policy.GetQuotaRevision(), joined.QuotaRevision), cmp.Compare(policy.GetQuotaBytes(), joined.QuotaBytes)) > 0 {
 			joined.QuotaBytes, joined.QuotaRevision = policy.QuotaBytes, policy.QuotaRevision
 		}
 		joined.TenantName = max(joined.TenantName, policy.GetTenantName())
 	}
-	joined.dropOldestReleases()
+	slices.SortFunc(all, compareRestrictions)
+	for start, end := 0, 1; start < len(all); end++ {
+		if end == len(all) || compareRestrictions(all[start], all[end]) != 0 {
+			joined.Restrictions, start = append(joined.Restrictions, joinRestrictions(all[start:end])), end
+		}
+	}
 	return joined
 }
 
-func (p *Policy) dropOldestReleases() {
-	released := slices.DeleteFunc(slices.Clone(p.Restrictions), (*Restriction).IsActive)
-	if len(released) > maxReleasedCount {
-		slices.SortStableFunc(released, func(a, b *Restriction) int { return cmp.Compare(b.ReleasedRevision, a.ReleasedRevision) })
-		p.Restrictions = slices.DeleteFunc(p.Restrictions, func(r *Restriction) bool { return slices.Contains(released[maxReleasedCount:], r) })
+// mapRestrictions returns a copy of p, which may be nil, with each result of convert that is not nil.
+func (p *Policy) mapRestrictions(convert func(*Restriction) *Restriction) *Policy {
+	result := &Policy{QuotaBytes: p.GetQuotaBytes(), QuotaRevision: p.GetQuotaRevision(), TenantName: p.GetTenantName()}
+	for _, r := range p.GetRestrictions() {
+		if r = convert(r); r != nil {
+			result.Restrictions = append(result.Restrictions, r)
+		}
 	}
+	return result
 }
 
 // Includes reports whether joining other would not change p.
@@ -104,6 +87,20 @@ func (p *Policy) GetRevision() int64 {
 	return revision
 }
 
+// CheckRelease returns nil unless r, a restriction of p or nil, may have a placement that the read with seenRevision lacked.
+// A seenRevision of math.MaxInt64 is no condition.
+func (p *Policy) CheckRelease(r *Restriction, seenRevision int64) *problem.Error {
+	switch {
+	case !r.IsActive() || seenRevision >= maxRevision:
+	case r.PlacedRevision > seenRevision:
+		return problem.Errorf(problem.VersionConflict, "hold %q was placed at revision %d, after revision %d on which the release is based", r.HoldName, r.PlacedRevision, seenRevision)
+	case seenRevision > p.GetRevision():
+		// The read belongs to a history that the cluster has lost.
+		return problem.Errorf(problem.VersionConflict, "the release of hold %q is based on revision %d, but the current revision is %d", r.HoldName, seenRevision, p.GetRevision())
+	}
+	return nil
+}
+
 // GetNextRevision returns the revision of a change. The time orders it after the changes that a recovery has yet to restore.
 func (p *Policy) GetNextRevision(nowUnixMicro int64) int64 {
 	return max(p.GetRevision()+1, nowUnixMicro)
@@ -111,7 +108,12 @@ func (p *Policy) GetNextRevision(nowUnixMicro int64) int64 {
 
 // FindHold returns the active or released hold with name, or nil.
 func (p *Policy) FindHold(name string) *Restriction {
-	if index, isFound := slices.BinarySearchFunc(p.GetRestrictions(), &Restriction{HoldName: name}, compareRestrictions); isFound {
+	return p.findRestriction(&Restriction{HoldName: name})
+}
+
+// findRestriction returns the restriction with the name or period of key, or nil.
+func (p *Policy) findRestriction(key *Restriction) *Restriction {
+	if index, isFound := slices.BinarySearchFunc(p.GetRestrictions(), key, compareRestrictions); isFound {
 		return p.Restrictions[index]
 	}
 	return nil
@@ -147,9 +149,32 @@ func (p *Policy) CheckHoldCount(names ...string) *problem.Error {
 	return nil
 }
 
-// NewPlacement returns the change that places a hold. It renews an active one, so that no release in flight ends it.
+// checkSize returns nil if p may get further placements.
+func (p *Policy) checkSize() *problem.Error {
+	if size := p.SizeVT(); size > maxPolicySize {
+		return problem.Errorf(problem.TooLarge, "the %d active and released holds and retention periods take %d bytes; none can be placed beyond %d bytes",
+			len(p.Restrictions), size, maxPolicySize)
+	}
+	return nil
+}
+
+// NewPlacement returns the change that places a hold with a legacy placement.
 func (p *Policy) NewPlacement(name string, nowUnixMicro int64) *Policy {
 	return &Policy{Restrictions: []*Restriction{{HoldName: name, PlacedRevision: p.GetNextRevision(nowUnixMicro)}}}
+}
+
+// PlaceHold returns the change that places a hold. It renews an active one, so that no release in flight ends it.
+// The change is empty if p has placement already. placement is nil below cluster version 6.
+func (p *Policy) PlaceHold(name string, placement *Placement, nowUnixMicro int64) (*Policy, *problem.Error) {
+	change := p.NewPlacement(name, nowUnixMicro)
+	switch {
+	case placement == nil:
+		return change, p.CheckHoldCount(name)
+	case p.FindHold(name).findPlacement(placement.WriterId).GetPlacedSequence() >= placement.PlacedSequence:
+		return &Policy{}, nil
+	}
+	change.Restrictions[0].Placements = []*Placement{placement}
+	return change, cmp.Or(p.CheckHoldCount(name), p.checkSize())
 }
 
 // CheckPurge returns nil if no policy prevents a purge at now. completionTime is zero unless the envelope is completed.

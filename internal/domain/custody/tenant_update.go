@@ -38,8 +38,8 @@ func (u TenantUpdate) Validate() *problem.Error {
 	return nil
 }
 
-// ApplyTo returns the policy that a valid update makes of current.
-func (u TenantUpdate) ApplyTo(current *Policy, nowUnixMicro int64) (*Policy, *problem.Error) {
+// ApplyTo returns the policy that a valid update makes of current. placement is nil below cluster version 6.
+func (u TenantUpdate) ApplyTo(current *Policy, placement *Placement, nowUnixMicro int64) (*Policy, *problem.Error) {
 	revision := current.GetNextRevision(nowUnixMicro)
 	change := &Policy{TenantName: u.TenantName}
 	for _, name := range u.ReleasedHolds {
@@ -47,7 +47,7 @@ func (u TenantUpdate) ApplyTo(current *Policy, nowUnixMicro int64) (*Policy, *pr
 		if hold == nil {
 			return nil, problem.Errorf(problem.NotFound, "tenant %q has no hold %q; its holds are %q", u.TenantName, name, current.ListHolds())
 		}
-		if failure := hold.CheckRelease(u.SeenRevision); failure != nil {
+		if failure := current.CheckRelease(hold, u.SeenRevision); failure != nil {
 			return nil, failure
 		}
 		change.Restrictions = append(change.Restrictions, hold.NewRelease())
@@ -55,14 +55,17 @@ func (u TenantUpdate) ApplyTo(current *Policy, nowUnixMicro int64) (*Policy, *pr
 	if failure := Join(current, change).CheckHoldCount(u.Holds...); failure != nil {
 		return nil, failure
 	}
+	if failure := current.checkSize(); failure != nil && (len(u.Holds) > 0 || u.Retention != nil && *u.Retention > 0) {
+		return nil, failure
+	}
 	for _, name := range u.Holds {
-		change.Restrictions = append(change.Restrictions, &Restriction{HoldName: name, PlacedRevision: revision})
+		change.Restrictions = append(change.Restrictions, &Restriction{HoldName: name, PlacedRevision: revision, Placements: listOptionalPlacement(placement)})
 	}
 	if u.QuotaBytes != nil {
 		change.QuotaBytes, change.QuotaRevision = *u.QuotaBytes, revision
 	}
 	if u.Retention != nil {
-		restrictions, failure := u.replaceRetention(current, revision)
+		restrictions, failure := u.replaceRetention(current, placement, revision)
 		if failure != nil {
 			return nil, failure
 		}
@@ -72,7 +75,7 @@ func (u TenantUpdate) ApplyTo(current *Policy, nowUnixMicro int64) (*Policy, *pr
 }
 
 // replaceRetention releases the periods in current and places the new one.
-func (u TenantUpdate) replaceRetention(current *Policy, revision int64) (restrictions []*Restriction, _ *problem.Error) {
+func (u TenantUpdate) replaceRetention(current *Policy, placement *Placement, revision int64) (restrictions []*Restriction, _ *problem.Error) {
 	microseconds := u.Retention.Microseconds()
 	for _, r := range current.GetRestrictions() {
 		switch isLonger := r.RetentionMicroseconds > microseconds; {
@@ -80,22 +83,14 @@ func (u TenantUpdate) replaceRetention(current *Policy, revision int64) (restric
 		case isLonger && !u.AllowsShorterRetention:
 			return nil, problem.Errorf(problem.Retained, "retention %s is shorter than the %s of tenant %q; add --confirm-shorter-retention to proceed",
 				*u.Retention, current.GetRetention(), u.TenantName)
-		case isLonger && r.PlacedRevision > u.SeenRevision:
+		case isLonger && current.CheckRelease(r, u.SeenRevision) != nil:
 			return nil, problem.Errorf(problem.VersionConflict, "a concurrent command has set the retention of tenant %q to %s", u.TenantName, current.GetRetention())
 		default:
 			restrictions = append(restrictions, r.NewRelease())
 		}
 	}
 	if microseconds > 0 {
-		restrictions = append(restrictions, &Restriction{RetentionMicroseconds: microseconds, PlacedRevision: revision})
+		restrictions = append(restrictions, &Restriction{RetentionMicroseconds: microseconds, PlacedRevision: revision, Placements: listOptionalPlacement(placement)})
 	}
 	return restrictions, nil
-}
-
-// CheckRelease returns nil unless the hold was placed after seenRevision. r may be nil.
-func (r *Restriction) CheckRelease(seenRevision int64) *problem.Error {
-	if r.IsActive() && r.PlacedRevision > seenRevision {
-		return problem.Errorf(problem.VersionConflict, "hold %q was placed at revision %d, after revision %d on which the release is based", r.HoldName, r.PlacedRevision, seenRevision)
-	}
-	return nil
 }

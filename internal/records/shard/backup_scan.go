@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 
@@ -45,7 +44,8 @@ func (e mergeOperation) evaluateScan(request *backupapi.ScanRequest) {
 	case request.Mode == backupapi.ScanMode_SCAN_MODE_CHANGES && afterPositions == nil:
 		page = &backupapi.ScanPage{IsCursorVoid: true}
 	case request.Mode == backupapi.ScanMode_SCAN_MODE_POLICIES:
-		page.Items, page.NextStart = scanPolicies(m.storage, request.Start, positions)
+		e.answerPolicyScan(page, request, positions)
+		return
 	default:
 		page.Items, page.NextStart = scanChanges(m.storage, request.Start, positions, request.Mode == backupapi.ScanMode_SCAN_MODE_PURGES)
 	}
@@ -113,28 +113,4 @@ func getChangeVersion(row *FeedRow) uint32 {
 		return math.MaxUint32
 	}
 	return row.Version
-}
-
-// scanPolicies reads the policies that have changed after afterPositions. start and nextStart are a site and the last position read from its log.
-func scanPolicies(storage Reader, start []byte, afterPositions [2]uint64) (items []*backupapi.ScanItem, nextStart []byte) {
-	site := ids.SiteA
-	if len(start) == 1+8 && ids.Site(start[0]) <= ids.SiteB {
-		site = ids.Site(start[0])
-		afterPositions[site] = binary.BigEndian.Uint64(start[1:])
-	}
-	for ; site <= ids.SiteB; site++ {
-		for position, subject := range ScanCustodyChanges(storage, site, afterPositions[site]) {
-			if items = append(items, &backupapi.ScanItem{EnvelopeKey: subject[:]}); len(items) == MaxPageLength {
-				nextStart = binary.BigEndian.AppendUint64([]byte{byte(site)}, position)
-				break
-			}
-		}
-		if nextStart != nil {
-			break
-		}
-	}
-	for _, item := range items {
-		item.Policy = ReadCustody(storage, ids.EnvelopeKey(item.EnvelopeKey))
-	}
-	return items, nextStart
 }

@@ -128,10 +128,12 @@ func (x *CustodyRow) GetPositions() []uint64 {
 }
 
 type CustodyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Action        CustodyAction          `protobuf:"varint,1,opt,name=action,proto3,enum=serafin.shard.v1.CustodyAction" json:"action,omitempty"`
-	HoldName      string                 `protobuf:"bytes,2,opt,name=hold_name,json=holdName,proto3" json:"hold_name,omitempty"`
-	Change        *custody.Policy        `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Action   CustodyAction          `protobuf:"varint,1,opt,name=action,proto3,enum=serafin.shard.v1.CustodyAction" json:"action,omitempty"`
+	HoldName string                 `protobuf:"bytes,2,opt,name=hold_name,json=holdName,proto3" json:"hold_name,omitempty"`
+	Change   *custody.Policy        `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	// Identifies the placement of hold_name, so that a repeat changes nothing. It is absent below cluster version 6.
+	Placement     *custody.Placement `protobuf:"bytes,4,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +185,13 @@ func (x *CustodyRequest) GetHoldName() string {
 func (x *CustodyRequest) GetChange() *custody.Policy {
 	if x != nil {
 		return x.Change
+	}
+	return nil
+}
+
+func (x *CustodyRequest) GetPlacement() *custody.Placement {
+	if x != nil {
+		return x.Placement
 	}
 	return nil
 }
@@ -381,11 +390,12 @@ const file_internal_records_shard_custody_proto_rawDesc = "" +
 	"\n" +
 	"CustodyRow\x122\n" +
 	"\x06policy\x18\x01 \x01(\v2\x1a.serafin.custody.v1.PolicyR\x06policy\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\x9a\x01\n" +
+	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\xd7\x01\n" +
 	"\x0eCustodyRequest\x127\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1f.serafin.shard.v1.CustodyActionR\x06action\x12\x1b\n" +
 	"\thold_name\x18\x02 \x01(\tR\bholdName\x122\n" +
-	"\x06change\x18\x03 \x01(\v2\x1a.serafin.custody.v1.PolicyR\x06change\"_\n" +
+	"\x06change\x18\x03 \x01(\v2\x1a.serafin.custody.v1.PolicyR\x06change\x12;\n" +
+	"\tplacement\x18\x04 \x01(\v2\x1d.serafin.custody.v1.PlacementR\tplacement\"_\n" +
 	"\vTenantQuery\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x17\n" +
 	"\ais_page\x18\x02 \x01(\bR\x06isPage\x12\x1f\n" +
@@ -420,27 +430,29 @@ func file_internal_records_shard_custody_proto_rawDescGZIP() []byte {
 var file_internal_records_shard_custody_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_records_shard_custody_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_records_shard_custody_proto_goTypes = []any{
-	(CustodyAction)(0),     // 0: serafin.shard.v1.CustodyAction
-	(*CustodyRow)(nil),     // 1: serafin.shard.v1.CustodyRow
-	(*CustodyRequest)(nil), // 2: serafin.shard.v1.CustodyRequest
-	(*TenantQuery)(nil),    // 3: serafin.shard.v1.TenantQuery
-	(*TenantPage)(nil),     // 4: serafin.shard.v1.TenantPage
-	(*TenantState)(nil),    // 5: serafin.shard.v1.TenantState
-	(*custody.Policy)(nil), // 6: serafin.custody.v1.Policy
-	(*custody.Usage)(nil),  // 7: serafin.custody.v1.Usage
+	(CustodyAction)(0),        // 0: serafin.shard.v1.CustodyAction
+	(*CustodyRow)(nil),        // 1: serafin.shard.v1.CustodyRow
+	(*CustodyRequest)(nil),    // 2: serafin.shard.v1.CustodyRequest
+	(*TenantQuery)(nil),       // 3: serafin.shard.v1.TenantQuery
+	(*TenantPage)(nil),        // 4: serafin.shard.v1.TenantPage
+	(*TenantState)(nil),       // 5: serafin.shard.v1.TenantState
+	(*custody.Policy)(nil),    // 6: serafin.custody.v1.Policy
+	(*custody.Placement)(nil), // 7: serafin.custody.v1.Placement
+	(*custody.Usage)(nil),     // 8: serafin.custody.v1.Usage
 }
 var file_internal_records_shard_custody_proto_depIdxs = []int32{
 	6, // 0: serafin.shard.v1.CustodyRow.policy:type_name -> serafin.custody.v1.Policy
 	0, // 1: serafin.shard.v1.CustodyRequest.action:type_name -> serafin.shard.v1.CustodyAction
 	6, // 2: serafin.shard.v1.CustodyRequest.change:type_name -> serafin.custody.v1.Policy
-	5, // 3: serafin.shard.v1.TenantPage.tenants:type_name -> serafin.shard.v1.TenantState
-	7, // 4: serafin.shard.v1.TenantState.usage:type_name -> serafin.custody.v1.Usage
-	6, // 5: serafin.shard.v1.TenantState.policy:type_name -> serafin.custody.v1.Policy
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 3: serafin.shard.v1.CustodyRequest.placement:type_name -> serafin.custody.v1.Placement
+	5, // 4: serafin.shard.v1.TenantPage.tenants:type_name -> serafin.shard.v1.TenantState
+	8, // 5: serafin.shard.v1.TenantState.usage:type_name -> serafin.custody.v1.Usage
+	6, // 6: serafin.shard.v1.TenantState.policy:type_name -> serafin.custody.v1.Policy
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_records_shard_custody_proto_init() }

@@ -23,7 +23,7 @@ func (r *CustodyRequest) isValid() bool {
 	case CustodyAction_CUSTODY_ACTION_READ:
 		return r != nil
 	case CustodyAction_CUSTODY_ACTION_PLACE_HOLD:
-		return custody.CheckHoldName(r.HoldName) == nil
+		return custody.CheckHoldName(r.HoldName) == nil && (r.Placement == nil || r.Placement.IsValid())
 	case CustodyAction_CUSTODY_ACTION_JOIN:
 		return r.Change.IsValid()
 	default:
@@ -93,12 +93,12 @@ func (e *operationEvaluator) awaitConfirmation(o *operation, position uint64, on
 func (e *operationEvaluator) queueCustodyChange(o *operation) {
 	var rejection *problem.Error
 	if o.Custody.Action == CustodyAction_CUSTODY_ACTION_PLACE_HOLD {
-		rejection = e.machine.readCustodyRow(o.key).Policy.CheckHoldCount(o.Custody.HoldName)
+		_, rejection = e.machine.readCustodyRow(o.key).Policy.PlaceHold(o.Custody.HoldName, o.Custody.Placement, 0)
 	}
 	switch {
 	case e.peer.isAbsent:
 		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot confirm the change", e.machine.getPeerSite()))
-	case !e.machine.canAppendCustodyRequest(o.key):
+	case !e.machine.canAppendCustodyRequest(o.key) || e.lacksVersion(o.Custody.Placement != nil || o.Custody.Change.HasPlacements()):
 		e.operations.parkOperation(o)
 	case o.probeResult == nil:
 		// An unconfirmed change blocks the reads of its policy, so none is appended in an outage that this site has yet to detect.
@@ -108,6 +108,11 @@ func (e *operationEvaluator) queueCustodyChange(o *operation) {
 	case e.ensureLeadership(o):
 		e.operations.failOperation(o, rejection)
 	}
+}
+
+// lacksVersion reports whether a change must wait until the shard has committed the cluster version of its sender.
+func (e *operationEvaluator) lacksVersion(hasPlacements bool) bool {
+	return hasPlacements && !e.machine.isVersionActive(clusterversion.CorrectedRules)
 }
 
 // confirmCustodyChange answers once both sites have the change, and every purge that either site ordered without it has
@@ -143,14 +148,22 @@ func (e *operationEvaluator) rejectRetainedPurge(o *operation, target *history) 
 	return true
 }
 
-// evaluateCustodyMerge answers once the shard includes the request's policy.
+// evaluateCustodyMerge answers with the stored policy once the shard includes that of the request.
 func (e mergeOperation) evaluateCustodyMerge() {
-	switch o, m := e.operation, e.evaluator.machine; {
-	case !m.isVersionActive(clusterversion.ExtendedRules):
-		e.evaluator.operations.parkOperation(o)
-	case m.lacksCustody(o.key, o.MergeRequest.Custody):
-		e.proposeRequest(func() { e.answerWhenFinal(&MergeResult{}) })
+	evaluator, o, m := e.evaluator, e.operation, e.evaluator.machine
+	answer := func() {
+		result := &Result{MergeResult: &MergeResult{}, Custody: custody.Join(m.readCustodyRow(o.key).Policy)}
+		evaluator.operations.addFinalityWaiter(finalityWaiter{
+			suspension: o.suspend(), location: crosssite.StepLocation{Site: m.options.Site, Position: evaluator.protocol.LogPosition},
+			onFinal: func() { evaluator.operations.finishOperation(o, result) },
+		})
+	}
+	switch {
+	case !m.isVersionActive(clusterversion.ExtendedRules) || evaluator.lacksVersion(o.MergeRequest.Custody.HasPlacements()):
+		evaluator.operations.parkOperation(o)
+	case m.getMergedCustody(o.key, o.MergeRequest.Custody) != nil:
+		e.proposeRequest(answer)
 	default:
-		e.answerWhenFinal(&MergeResult{})
+		answer()
 	}
 }

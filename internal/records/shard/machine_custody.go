@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
@@ -101,6 +103,26 @@ func (m *machine) writeCustodyRow(subject ids.EnvelopeKey, row *CustodyRow) {
 	}
 }
 
+func (m *machine) joinPolicies(stored, change *custody.Policy) *custody.Policy {
+	if !m.isVersionActive(clusterversion.CorrectedRules) {
+		return custody.JoinLegacy(stored, change)
+	}
+	return custody.Join(stored, change)
+}
+
+// readTenantPolicy includes the restrictions and the quota that were set for the hexadecimal id of tenant as if it were a name.
+func (m *machine) readTenantPolicy(tenant ids.Tenant) *custody.Policy {
+	policy := m.readCustodyRow(GetTenantSubject(tenant)).Policy
+	alias := m.readCustodyRow(GetTenantSubject(tenant.GetAlias())).Policy
+	if alias == nil || !m.isVersionActive(clusterversion.CorrectedRules) {
+		return policy
+	}
+	if alias.TenantName = ""; policy.GetQuotaRevision() > 0 {
+		alias.QuotaBytes, alias.QuotaRevision = 0, 0
+	}
+	return custody.Join(policy, alias.OmitReleases())
+}
+
 // applyCustodyChange runs at both sites. location is that of the change's log entry.
 func (m *machine) applyCustodyChange(subject ids.EnvelopeKey, change *custody.Policy, location crosssite.StepLocation) {
 	if !IsTenantSubject(subject) && m.histories.getCompactHistory(subject).isPurged {
@@ -109,7 +131,7 @@ func (m *machine) applyCustodyChange(subject ids.EnvelopeKey, change *custody.Po
 	row := m.readCustodyRow(subject)
 	m.batch.Delete(makeCustodyChangeKey(location.Site, row.Positions[location.Site]))
 	m.batch.Set(makeCustodyChangeKey(location.Site, location.Position), subject[:])
-	row.Policy, row.Positions[location.Site] = custody.Join(row.Policy, change), location.Position
+	row.Policy, row.Positions[location.Site] = m.joinPolicies(row.Policy, change), location.Position
 	m.writeCustodyRow(subject, row)
 }
 
@@ -147,25 +169,31 @@ func (m *machine) appendCustodyRequest(subject ids.EnvelopeKey, request *Custody
 	}
 	change := request.Change
 	if request.Action == CustodyAction_CUSTODY_ACTION_PLACE_HOLD {
-		policy := m.readCustodyRow(subject).Policy
-		if policy.CheckHoldCount(request.HoldName) != nil {
+		var rejection *problem.Error
+		if change, rejection = m.readCustodyRow(subject).Policy.PlaceHold(request.HoldName, request.Placement, timeUnixMicro); rejection != nil {
 			return false
 		}
-		change = policy.NewPlacement(request.HoldName, timeUnixMicro)
 	}
 	m.appendCustodyChange(subject, change)
 	return true
 }
 
-// lacksCustody reports whether joining policy would change the stored one of subject.
-func (m *machine) lacksCustody(subject ids.EnvelopeKey, policy *custody.Policy) bool {
-	return !m.readCustodyRow(subject).Policy.Includes(policy) && (IsTenantSubject(subject) || !m.histories.getCompactHistory(subject).isPurged)
+// getMergedCustody returns the change that restores policy from another copy, or nil if the shard lacks nothing of it.
+func (m *machine) getMergedCustody(subject ids.EnvelopeKey, policy *custody.Policy) *custody.Policy {
+	stored := m.readCustodyRow(subject).Policy
+	if m.isVersionActive(clusterversion.CorrectedRules) {
+		policy = policy.OmitUnprovenReleases(stored)
+	}
+	if proto.Equal(m.joinPolicies(stored, nil), m.joinPolicies(stored, policy)) || !IsTenantSubject(subject) && m.histories.getCompactHistory(subject).isPurged {
+		return nil
+	}
+	return policy
 }
 
 // mergeCustody restores a policy from another copy. The envelope may be unknown, or have its home at the peer.
 func (m *machine) mergeCustody(subject ids.EnvelopeKey, policy *custody.Policy) {
-	if m.isVersionActive(clusterversion.ExtendedRules) && m.lacksCustody(subject, policy) {
-		m.appendCustodyChange(subject, policy)
+	if change := m.getMergedCustody(subject, policy); change != nil && m.isVersionActive(clusterversion.ExtendedRules) {
+		m.appendCustodyChange(subject, change)
 	}
 }
 
@@ -178,8 +206,7 @@ func (m *machine) checkRetention(target *history, timeUnixMicro int64) *problem.
 	if target.state.GetStatus() == envelope.Status_STATUS_COMPLETED {
 		completionTime = time.UnixMicro(target.state.GetLastTime())
 	}
-	tenantPolicy := m.readCustodyRow(GetTenantSubject(target.key.GetTenant())).Policy
-	return custody.CheckPurge(m.readCustodyRow(target.key).Policy, tenantPolicy, completionTime, time.UnixMicro(timeUnixMicro))
+	return custody.CheckPurge(m.readCustodyRow(target.key).Policy, m.readTenantPolicy(target.key.GetTenant()), completionTime, time.UnixMicro(timeUnixMicro))
 }
 
 // isRetained is checkRetention at the time of the current command.

@@ -40,7 +40,7 @@ func (e *operationEvaluator) evaluateTenantQuery(o *operation) {
 	for _, tenant := range tenants {
 		row := m.readCustodyRow(GetTenantSubject(tenant))
 		page.Tenants = append(page.Tenants, &TenantState{
-			Usage: m.readUsage(tenant, int(query.SampleSize)), Policy: row.Policy, IsPolicyTentative: row.Positions[m.options.Site] > e.peer.confirmedPosition,
+			Usage: m.readUsage(tenant, int(query.SampleSize)), Policy: m.readTenantPolicy(tenant), IsPolicyTentative: row.Positions[m.options.Site] > e.peer.confirmedPosition,
 		})
 	}
 	e.operations.finishOperation(o, &Result{TenantPage: page})

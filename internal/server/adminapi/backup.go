@@ -17,9 +17,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/domain/backupapi"
-	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/internal/domain/storeapi"
-	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/server/api"
 	"serafin.example/store/internal/store/coordinator"
 	"serafin.example/store/internal/store/tenants"
@@ -53,7 +51,7 @@ func (s *BackupServer) GetRoutes() []api.Route {
 	return []api.Route{
 		newRoute(backupapi.ClusterPath, s.describeCluster, nil, api.Policy{}),
 		newRoute(backupapi.CompletionPath, nil, s.recordCompletion, newBulkAudit("backup")),
-		newRoute(backupapi.PoliciesPath+"{key}", nil, bindEnvelopeKey(s.restorePolicy), newBulkAudit("restore")),
+		newRoute(backupapi.PoliciesPath+"{key}", bindEnvelopeKey(s.readPolicy), bindEnvelopeKey(s.restorePolicy), newBulkAudit("restore")),
 		newRoute(backupapi.ShardsPath+"{shard}", s.Pacer.paceRead(s.scanShard), nil, api.Policy{}),
 		newRoute(backupapi.EnvelopesPath+"{key}", s.Pacer.paceRead(bindEnvelopeKey(s.readRecord)), bindEnvelopeKey(s.restoreRecord), newBulkAudit("restore")),
 		newRoute(backupapi.EnvelopesPath+"{key}"+backupapi.FileSuffix, s.Pacer.paceRead(bindEnvelopeKey(s.downloadFile)), bindEnvelopeKey(s.uploadFile), newBulkAudit("restore")),
@@ -162,21 +160,6 @@ func (s *BackupServer) restoreRecord(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	return api.WriteJSON(writer, backupapi.Comparison{Relation: relation})
-}
-
-func (s *BackupServer) restorePolicy(_ http.ResponseWriter, request *http.Request, subject ids.EnvelopeKey) (err error) {
-	const maxPolicySize = 1 << 20
-	policy := &custody.Policy{}
-	switch err = readMessage(request, maxPolicySize, policy); {
-	case err != nil:
-	case !policy.IsValid():
-		err = problem.Errorf(problem.InvalidRequest, "the policy is malformed")
-	case shard.IsTenantSubject(subject):
-		_, err = s.Tenants.JoinTenantPolicy(request.Context(), subject.GetTenant(), policy)
-	default:
-		err = s.Store.RestoreHolds(request.Context(), subject, policy)
-	}
-	return err
 }
 
 func readMessage(request *http.Request, maxLength int64, message proto.Message) error {

@@ -103,7 +103,7 @@ func listTenants(service *tenants.Service, request *http.Request) (*tenantPageDo
 		if err := auth.CheckTenantName(name); err != nil {
 			return nil, problem.Errorf(problem.InvalidRequest, "%v", err)
 		}
-		tenant, err := service.GetTenant(request.Context(), ids.NewTenant(name))
+		tenant, err := service.FindTenant(request.Context(), name)
 		return &tenantPageDocument{Tenants: []tenantDocument{newTenantDocument(tenant, name)}}, err
 	}
 	cursor, err := hex.DecodeString(query.Get("cursor"))

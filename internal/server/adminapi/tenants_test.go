@@ -28,7 +28,7 @@ func FuzzParseTenantUpdate(f *testing.F) {
 	f.Add(`{"tenant":"a","hold":["x","x"],"retain_seconds":9223372036,"quota_bytes":1,"revision":0}`)
 	f.Fuzz(func(t *testing.T, body string) {
 		if update, err := parseTenantUpdate(strings.NewReader(body)); err == nil {
-			policy, failure := update.ApplyTo(nil, 1)
+			policy, failure := update.ApplyTo(nil, nil, 1)
 			require.True(t, failure != nil || policy.IsValid())
 		}
 	})

@@ -66,7 +66,7 @@ func (s *fakeStore) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name str
 func (s *fakeStore) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, name string, seenRevision int64) error {
 	return s.runLocked(ctx, func() error {
 		hold := s.envelopes[key].policy.FindHold(name)
-		if conflict := hold.CheckRelease(seenRevision); conflict != nil {
+		if conflict := s.envelopes[key].policy.CheckRelease(hold, seenRevision); conflict != nil {
 			return conflict
 		}
 		if hold != nil {

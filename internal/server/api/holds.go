@@ -56,7 +56,7 @@ func (c *call) placeHold() error {
 
 func (c *call) releaseHold() (err error) {
 	seenRevision := uint64(math.MaxInt64)
-	if value := c.exchange.GetHeader(holdsRevisionHeaderName); value != nil {
+	if value := c.exchange.GetHeader(holdsRevisionHeaderName); c.exchange.CountHeaders(holdsRevisionHeaderName) > 0 {
 		if seenRevision, err = strconv.ParseUint(string(value), 10, 63); err != nil {
 			return problem.Errorf(problem.InvalidRequest, "header %s is %.80q; expected its value from a list of the holds", holdsRevisionHeaderName, value)
 		}

@@ -8,6 +8,7 @@ import (
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/files/blob"
@@ -70,7 +71,7 @@ func New(options Options) *Coordinator {
 	view, scheduler := &siteView{options, options.Transport.GetSelf().GetSite()}, &bulkScheduler{limiter: options.Admission.BulkRows}
 	shards, status := &shardClient{view, scheduler.recordSigners}, newStatusAggregator(view)
 	records := newFileRecords(shards, status)
-	envelopes := &EnvelopeService{shardClient: shards, references: newReferenceBatcher(records.findClusterReferences), archive: newArchiveReader(records)}
+	envelopes := &EnvelopeService{shardClient: shards, references: newReferenceBatcher(records.findClusterReferences), archive: newArchiveReader(records), placements: custody.NewPlacementSource()}
 	c := &Coordinator{
 		EnvelopeService: envelopes,
 		Service: query.NewService(query.Options{

@@ -19,6 +19,19 @@ func (v *siteView) checkCustodyAvailable() error {
 	return v.checkNotFencedOrIsolated()
 }
 
+// hasPlacementIDs reports whether the cluster identifies placements by their writers.
+func (v *siteView) hasPlacementIDs() bool {
+	return v.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules)
+}
+
+// newPlacement returns nil below cluster version 6.
+func (s *EnvelopeService) newPlacement() *custody.Placement {
+	if !s.hasPlacementIDs() {
+		return nil
+	}
+	return s.placements.NewPlacement()
+}
+
 func (s *EnvelopeService) submitCustodyRequest(ctx context.Context, key ids.EnvelopeKey, request *shard.CustodyRequest) (*custody.Policy, error) {
 	if shard.IsTenantSubject(key) {
 		// A client must not reach the tenant's policy through the envelope id that consists of zeros.
@@ -31,26 +44,31 @@ func (s *EnvelopeService) submitCustodyRequest(ctx context.Context, key ids.Enve
 	return result.GetCustody(), err
 }
 
+// ReadHolds returns the policy of an envelope.
+func (s *EnvelopeService) ReadHolds(ctx context.Context, key ids.EnvelopeKey) (*custody.Policy, error) {
+	return s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{})
+}
+
 // ListHolds implements storeapi.Store.
 func (s *EnvelopeService) ListHolds(ctx context.Context, key ids.EnvelopeKey) (storeapi.Holds, error) {
-	policy, err := s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{})
+	policy, err := s.ReadHolds(ctx, key)
 	return storeapi.Holds{Names: policy.ListHolds(), Revision: policy.GetRevision()}, err
 }
 
 // PlaceHold implements storeapi.Store.
 func (s *EnvelopeService) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string) error {
-	_, err := s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_PLACE_HOLD, HoldName: name})
+	_, err := s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_PLACE_HOLD, HoldName: name, Placement: s.newPlacement()})
 	return err
 }
 
 // ReleaseHold implements storeapi.Store. It reads the placement first, so that no delayed attempt can end a later one.
 func (s *EnvelopeService) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, name string, seenRevision int64) error {
-	policy, err := s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{})
+	policy, err := s.ReadHolds(ctx, key)
 	hold := policy.FindHold(name)
 	if err != nil || !hold.IsActive() {
 		return err
 	}
-	if conflict := hold.CheckRelease(seenRevision); conflict != nil {
+	if conflict := policy.CheckRelease(hold, seenRevision); conflict != nil {
 		return conflict
 	}
 	change := &custody.Policy{Restrictions: []*custody.Restriction{hold.NewRelease()}}

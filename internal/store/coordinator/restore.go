@@ -39,10 +39,11 @@ func (s *EnvelopeService) RestoreEnvelope(ctx context.Context, record *backupapi
 	return "", problem.Unavailablef(problem.ReasonOutcomeUnknown, "site %s does not show the restored steps of envelope %s yet", s.site, record.GetKey().GetID())
 }
 
-// RestoreHolds joins a valid policy with that of an envelope, which may be unknown.
-func (s *EnvelopeService) RestoreHolds(ctx context.Context, key ids.EnvelopeKey, policy *custody.Policy) error {
-	_, err := s.submitOperation(ctx, s.getShard(key), newMergeOperation(key, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_JOIN_CUSTODY, Custody: policy}))
-	return err
+// RestoreHolds adds the active placements of a valid policy to an envelope, which may be unknown, and returns the result.
+func (s *EnvelopeService) RestoreHolds(ctx context.Context, key ids.EnvelopeKey, policy *custody.Policy) (*custody.Policy, error) {
+	request := &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_JOIN_CUSTODY, Custody: policy.OmitReleases()}
+	result, err := s.submitOperation(ctx, s.getShard(key), newMergeOperation(key, request))
+	return result.GetCustody(), err
 }
 
 func (s *EnvelopeService) compareRecord(ctx context.Context, record *backupapi.Record) (backupapi.Relation, error) {

@@ -15,7 +15,7 @@ func (c *Coordinator) NewTenantService(lifetime context.Context, fileGracePeriod
 	shards := c.EnvelopeService.shardClient
 	options := shards.options
 	return tenants.NewService(lifetime, tenants.Options{
-		ShardCount: options.ShardCount, SubmitOperation: shards.submitOperation, CheckServing: shards.checkCustodyAvailable,
+		ShardCount: options.ShardCount, SubmitOperation: shards.submitOperation, CheckServing: shards.checkCustodyAvailable, NewPlacement: c.newPlacement,
 		IsPeerSiteGone: options.Liveness.IsPeerSiteGone, GetAgreedTime: getAgreedTime, FileGracePeriod: fileGracePeriod, FindReferenced: c.fileRecords.findReferencedAtSite,
 		Transport: options.Transport, IsUp: options.Liveness.IsUp, GetPeerNodes: options.GetPeerNodes,
 		GetSiteNodes: func() []ids.NodeID { return options.SiteMap.GetMap().GetNodes() },

@@ -75,6 +75,28 @@ func (s *Service) GetTenant(ctx context.Context, id ids.Tenant) (Tenant, error) 
 	return s.sampleTenant(ctx, id, min(max(fullSampleTotal/s.options.ShardCount, minFullSampleSize), shard.MaxSampleSize))
 }
 
+// FindTenant takes a name, or the hexadecimal id of an existing tenant, which stands for its name in lists.
+func (s *Service) FindTenant(ctx context.Context, name string) (Tenant, error) {
+	named, err := s.GetTenant(ctx, ids.NewTenant(name))
+	id, isID := ids.ParseTenant(name)
+	if err != nil || !isID || named.Usage.EnvelopeCount > 0 || id == ids.AuditTenant {
+		return named, err
+	}
+	if identified, err := s.GetTenant(ctx, id); err != nil || identified.Usage.EnvelopeCount > 0 || identified.Policy.GetTenantName() != "" {
+		return identified, err
+	}
+	return named, nil
+}
+
+// isAlias reports whether the name of tenant selects another tenant, whose policy then includes that of tenant.
+func (s *Service) isAlias(ctx context.Context, tenant Tenant) (bool, error) {
+	if _, isID := ids.ParseTenant(tenant.Policy.GetTenantName()); !isID || tenant.Usage.EnvelopeCount > 0 {
+		return false, nil
+	}
+	found, err := s.FindTenant(ctx, tenant.Policy.TenantName)
+	return found.ID != tenant.ID && len(tenant.Policy.ListInactive(found.Policy)) == 0, err
+}
+
 func (s *Service) sampleTenant(ctx context.Context, id ids.Tenant, sampleSize int) (Tenant, error) {
 	tenants, _, err := s.queryShards(ctx, &shard.TenantQuery{Tenant: id[:], SampleSize: uint32(sampleSize)})
 	if len(tenants) == 0 {
@@ -85,17 +107,25 @@ func (s *Service) sampleTenant(ctx context.Context, id ids.Tenant, sampleSize in
 
 // ListTenants returns a page of tenants by ascending id. An empty cursor is the start and the end.
 func (s *Service) ListTenants(ctx context.Context, cursor []byte) (tenants []Tenant, nextCursor []byte, err error) {
-	tenants, hasMore, err := s.queryShards(ctx, &shard.TenantQuery{Tenant: cursor, IsPage: true, SampleSize: smallSampleSize})
-	if hasMore {
-		nextCursor = bytes.Clone(tenants[len(tenants)-1].ID[:])
+	listed, hasMore, err := s.queryShards(ctx, &shard.TenantQuery{Tenant: cursor, IsPage: true, SampleSize: smallSampleSize})
+	if err != nil {
+		return nil, nil, err
 	}
-	tenants = slices.DeleteFunc(tenants, func(tenant Tenant) bool { return tenant.ID == ids.AuditTenant })
-	for index := 0; index < len(tenants) && err == nil; index++ {
-		if tenants[index].Usage.StandardError > 0 {
-			tenants[index], err = s.GetTenant(ctx, tenants[index].ID)
+	if hasMore {
+		nextCursor = bytes.Clone(listed[len(listed)-1].ID[:])
+	}
+	for _, tenant := range slices.DeleteFunc(listed, func(tenant Tenant) bool { return tenant.ID == ids.AuditTenant }) {
+		isAlias, err := s.isAlias(ctx, tenant)
+		if err == nil && tenant.Usage.StandardError > 0 {
+			tenant, err = s.GetTenant(ctx, tenant.ID)
+		}
+		if err != nil {
+			return nil, nil, err
+		} else if !isAlias {
+			tenants = append(tenants, tenant)
 		}
 	}
-	return tenants, nextCursor, err
+	return tenants, nextCursor, nil
 }
 
 // ListTenantPolicies returns the policy of each tenant that has one, or a known name.

@@ -17,15 +17,21 @@ func (s *Service) UpdateTenant(ctx context.Context, update custody.TenantUpdate)
 	if failure := update.Validate(); failure != nil {
 		return Tenant{}, failure
 	}
-	tenant, err := s.GetTenant(ctx, ids.NewTenant(update.TenantName))
+	tenant, err := s.FindTenant(ctx, update.TenantName)
 	if err != nil {
 		return Tenant{}, err
 	}
-	policy, failure := update.ApplyTo(tenant.Policy, s.options.GetAgreedTime().UnixMicro())
+	policy, failure := update.ApplyTo(tenant.Policy, s.options.NewPlacement(), s.options.GetAgreedTime().UnixMicro())
 	if failure != nil {
 		return Tenant{}, failure
 	}
+	if ids.NewTenant(update.TenantName) != tenant.ID {
+		policy.TenantName = tenant.Policy.GetTenantName()
+	}
 	if tenant.Policy, err = s.JoinTenantPolicy(ctx, tenant.ID, policy); err != nil {
+		return Tenant{}, err
+	}
+	if err := s.releaseAlias(ctx, tenant); err != nil {
 		return Tenant{}, err
 	}
 	isReleased := func(name string) bool { return !tenant.Policy.FindHold(name).IsActive() }
@@ -34,6 +40,38 @@ func (s *Service) UpdateTenant(ctx context.Context, update custody.TenantUpdate)
 	}
 	tenant.IsPolicyIncomplete = false
 	return tenant, nil
+}
+
+// releaseAlias ends the restrictions of the tenant's alias that its own policy now includes, so that no restore brings them back.
+func (s *Service) releaseAlias(ctx context.Context, tenant Tenant) error {
+	alias, err := s.sampleTenant(ctx, tenant.ID.GetAlias(), 0)
+	release := &custody.Policy{}
+	for _, r := range alias.Policy.OmitReleases().Restrictions {
+		if tenant.Policy.Includes(&custody.Policy{Restrictions: []*custody.Restriction{r}}) {
+			release.Restrictions = append(release.Restrictions, r.NewRelease())
+		}
+	}
+	if err == nil && len(release.Restrictions) > 0 && alias.Usage.EnvelopeCount == 0 {
+		_, err = s.JoinTenantPolicy(ctx, alias.ID, release)
+	}
+	return err
+}
+
+// RestoreTenantPolicy adds the active placements of a valid policy, and its quota if the tenant has never had one. It returns the result.
+func (s *Service) RestoreTenantPolicy(ctx context.Context, tenant ids.Tenant, policy *custody.Policy) (*custody.Policy, error) {
+	if policy.TenantName != "" && ids.NewTenant(policy.TenantName) != tenant {
+		return nil, problem.Errorf(problem.InvalidRequest, "%.80q is not the name of tenant %x", policy.TenantName, tenant)
+	}
+	current, err := s.sampleTenant(ctx, tenant, 0)
+	if err != nil {
+		return nil, err
+	}
+	change := policy.OmitReleases()
+	// With the lowest revision, the quota also yields to a concurrent command.
+	if change.QuotaRevision = min(change.QuotaRevision, 1); current.Policy.GetQuotaRevision() > 0 {
+		change.QuotaBytes, change.QuotaRevision = current.Policy.QuotaBytes, current.Policy.QuotaRevision
+	}
+	return s.JoinTenantPolicy(ctx, tenant, change)
 }
 
 // JoinTenantPolicy adds the placements and releases of policy to every shard of both sites, and returns the result.

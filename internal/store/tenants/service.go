@@ -12,6 +12,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
 )
@@ -31,6 +32,8 @@ type Options struct {
 	CheckServing   func() error
 	IsPeerSiteGone func() bool
 	GetAgreedTime  func() time.Time
+	// NewPlacement returns nil below cluster version 6.
+	NewPlacement func() *custody.Placement
 	// FindReferenced reports for each key whether an envelope at this site lists the file.
 	FindReferenced  func(context.Context, []ids.FileKey) ([]bool, error)
 	FileGracePeriod time.Duration

@@ -49,6 +49,7 @@ func newFakeService() (*Service, []fakeShard) {
 	}
 	return &Service{options: Options{
 		ShardCount: len(shards), CheckServing: func() error { return nil }, IsPeerSiteGone: func() bool { return false }, GetAgreedTime: time.Now,
+		NewPlacement: custody.NewPlacementSource().NewPlacement,
 		SubmitOperation: func(_ context.Context, id ids.Shard, operation *shard.Operation) (*shard.Result, error) {
 			return shards[id].submitOperation(operation)
 		},

@@ -180,11 +180,26 @@ func (c *Client) RestoreRecord(ctx context.Context, record *backupapi.Record) (b
 	return comparison.Relation, err
 }
 
-// RestorePolicy joins policy with that of an envelope or a tenant.
-func (c *Client) RestorePolicy(ctx context.Context, subject ids.EnvelopeKey, policy *custody.Policy) error {
+func (c *Client) requestPolicy(ctx context.Context, r request) (policy *custody.Policy, _ error) {
+	err := c.exchangeMessages(ctx, r, func(encoded []byte) error {
+		if policy = (&custody.Policy{}); policy.UnmarshalVT(encoded) != nil || !policy.IsValid() {
+			return errors.New("the response is not a policy")
+		}
+		return nil
+	})
+	return policy, err
+}
+
+// ReadPolicy returns the current policy of an envelope or a tenant. Release 0.3 refuses it.
+func (c *Client) ReadPolicy(ctx context.Context, site ids.Site, subject ids.EnvelopeKey) (*custody.Policy, error) {
+	return c.requestPolicy(ctx, request{path: backupapi.PoliciesPath + backupapi.FormatKey(subject), site: site, isPinned: true, maxRetryTime: siteRetryTime})
+}
+
+// RestorePolicy adds the placements of policy to an envelope or a tenant, and returns the result. It is empty from release 0.3.
+func (c *Client) RestorePolicy(ctx context.Context, subject ids.EnvelopeKey, policy *custody.Policy) (*custody.Policy, error) {
 	encoded, err := policy.MarshalVT()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return c.exchangeMessages(ctx, request{path: backupapi.PoliciesPath + backupapi.FormatKey(subject), body: newBody(encoded), site: subject.GetOrigin()}, nil)
+	return c.requestPolicy(ctx, request{path: backupapi.PoliciesPath + backupapi.FormatKey(subject), body: newBody(encoded), site: subject.GetOrigin()})
 }

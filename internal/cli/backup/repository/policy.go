@@ -9,13 +9,15 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/backupapi"
 	"serafin.example/store/internal/domain/custody"
 )
 
 // The policy of a subject, which is an envelope or a tenant, is the join of its objects. A run deletes only those that
-// its own object includes, so concurrent runs lose no hold.
+// it has read for its own object, so concurrent runs lose no hold.
 const policiesPrefix = "policies/"
 
 // validPolicyName starts with a generation, which exceeds those of the objects that the object includes.
@@ -90,14 +92,18 @@ func (r *Repository) ReadPolicy(ctx context.Context, subject ids.EnvelopeKey) (*
 	return policy, err
 }
 
-// JoinPolicy adds the placements and releases of live, and returns the resulting objects. Damaged objects are an error unless replacesDamage is set.
-func (r *Repository) JoinPolicy(ctx context.Context, subject ids.EnvelopeKey, live *custody.Policy, replacesDamage bool) (_ PolicyEntry, isChanged bool, _ error) {
+// UpdatePolicy stores the result of update, and returns the resulting objects. Damaged objects are an error unless replacesDamage is set.
+func (r *Repository) UpdatePolicy(ctx context.Context, subject ids.EnvelopeKey, update func(stored *custody.Policy) *custody.Policy, replacesDamage bool) (_ PolicyEntry, isChanged bool, _ error) {
 	stored, previous, err := r.readPolicyObjects(ctx, subject)
-	if err == nil && stored.Includes(live) && len(previous.objectNames) <= 1 || err != nil && (!replacesDamage || !errors.Is(err, ErrDamaged)) {
+	if err != nil && (!replacesDamage || !errors.Is(err, ErrDamaged)) {
 		return previous, false, err
 	}
+	updated := update(stored)
+	if err == nil && proto.Equal(custody.Join(stored), updated) && len(previous.objectNames) <= 1 {
+		return previous, false, nil
+	}
 	newName := fmt.Sprintf("%d-%s", previous.getGeneration()+1, rand.Text())
-	encoded, err := custody.Join(stored, live).MarshalVT()
+	encoded, err := updated.MarshalVT()
 	if err == nil {
 		err = r.putBytes(ctx, getPolicyPrefix(subject)+newName, encoded)
 	}

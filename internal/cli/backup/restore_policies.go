@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/backup/repository"
+	"serafin.example/store/internal/domain/backupapi"
+	"serafin.example/store/internal/domain/custody"
+)
+
+// importPolicies only adds restrictions to the cluster, and prints a note for each one that it leaves inactive.
+func (r *restore) importPolicies(ctx context.Context, cluster backupapi.Cluster) error {
+	return r.visitPolicies(ctx, r.options.Selection, func(ctx context.Context, subject ids.EnvelopeKey, policy *custody.Policy, err error) error {
+		if errors.Is(err, repository.ErrDamaged) && r.options.SkipsDamage {
+			err = nil // checkSelection has reported it, and policy has the intact objects.
+		}
+		if err != nil || policy == nil {
+			return err
+		}
+		if policy, err = r.omitHoldsBeforePurge(ctx, subject, policy.OmitReleases()); err != nil || policy.SizeVT() == 0 {
+			return err
+		}
+		return r.importPolicy(ctx, subject, policy, cluster.ID != r.source.ClusterID)
+	})
+}
+
+// omitHoldsBeforePurge is needed because a purge deletes the releases that allowed it, often before a run has read them.
+func (r *restore) omitHoldsBeforePurge(ctx context.Context, subject ids.EnvelopeKey, policy *custody.Policy) (*custody.Policy, error) {
+	if subject.GetID() == (ids.EnvelopeID{}) || len(policy.Restrictions) == 0 {
+		return policy, nil
+	}
+	entry, err := r.Repository.ReadEntry(ctx, r.source, subject)
+	if err != nil || !entry.HasTombstone {
+		return policy, err
+	}
+	record, err := r.Repository.ReadTombstone(ctx, entry)
+	if errors.Is(err, repository.ErrDamaged) && r.options.SkipsDamage {
+		return policy, nil
+	} else if err != nil {
+		return nil, err
+	}
+	policy.Restrictions = slices.DeleteFunc(policy.Restrictions, func(hold *custody.Restriction) bool {
+		// A later hold was placed in a cluster that had lost the purge.
+		isEnded := hold.PlacedRevision <= record.Tombstone.PurgeTimeUnixMicro
+		if isEnded && !r.options.PurgedSince.IsZero() {
+			r.printNote("Not restoring %s, because the envelope was purged after its placement.", describeRestriction(subject, policy, hold))
+		}
+		return isEnded
+	})
+	return policy, nil
+}
+
+func (r *restore) importPolicy(ctx context.Context, subject ids.EnvelopeKey, policy *custody.Policy, isOtherCluster bool) error {
+	result, err := r.Cluster.RestorePolicy(ctx, subject, policy)
+	if err != nil {
+		return err
+	}
+	if reassigned := policy.ReassignOutrankedPlacements(result, xxh3.HashString(r.source.ClusterID)); isOtherCluster && len(reassigned.Restrictions) > 0 {
+		if result, err = r.Cluster.RestorePolicy(ctx, subject, reassigned); err != nil {
+			return err
+		}
+	}
+	// The result is empty for a purged envelope, and from release 0.3.
+	if result.SizeVT() > 0 {
+		for _, inactive := range policy.ListInactive(result) {
+			r.printNote("Not restoring %s, because the cluster has released it.", describeRestriction(subject, policy, inactive))
+		}
+	}
+	r.countOutcome(OutcomePolicies)
+	return nil
+}
+
+func describeRestriction(subject ids.EnvelopeKey, policy *custody.Policy, r *custody.Restriction) string {
+	owner := fmt.Sprint("envelope ", subject.GetID())
+	if policy.TenantName != "" {
+		owner = fmt.Sprintf("tenant %q", policy.TenantName)
+	} else if subject.GetID() == (ids.EnvelopeID{}) {
+		owner = fmt.Sprintf("tenant %x", subject.GetTenant())
+	}
+	if r.HoldName == "" {
+		return fmt.Sprintf("retention period %s of %s", time.Duration(r.RetentionMicroseconds)*time.Microsecond, owner)
+	}
+	return fmt.Sprintf("hold %q of %s", r.HoldName, owner)
+}
