@@ -1,6 +1,7 @@
 package sitemap
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ type repairer struct {
 	wasSeenUp            map[ids.NodeID]bool
 	lostSince            map[multiraft.GroupID]time.Time
 	nextFileEvidenceTime time.Time
+	// auditAwaitedSince holds the time since which each result of listNodesAwaitingAudit has been one.
+	auditAwaitedSince map[ids.NodeID]time.Time
 }
 
 // repairMap is the step of a loop.
@@ -36,7 +39,7 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 	input := repairInput{current: r.cache.getRecord(), roster: *r.getRoster(), allowsGrowth: r.allowsLargeShards()}
 	timeout := r.classifyNodes(&input)
 	if !r.isMapLeader.Load() {
-		r.lostSince = nil
+		r.lostSince, r.auditAwaitedSince = nil, nil
 		return noTimeout
 	}
 	if !r.enterRestartEpoch(ctx, input.current) {
@@ -100,7 +103,14 @@ func (r *repairer) addObservedFailures(ctx context.Context, input *repairInput) 
 func (r *repairer) collectFileEvidence(input *repairInput) (isNeeded bool) {
 	needsPeer := input.needsPeerEvidence()
 	nodes, notBefore := input.listNodesAwaitingAudit()
-	isNeeded = needsPeer || len(nodes) > 0
+	// Copies may have been damaged since the audit for another node, or for an earlier decommission of the same one.
+	awaitedSince := map[ids.NodeID]time.Time{}
+	for _, node := range nodes {
+		if awaitedSince[node] = cmp.Or(r.auditAwaitedSince[node], time.Now()); awaitedSince[node].After(notBefore) {
+			notBefore = awaitedSince[node]
+		}
+	}
+	r.auditAwaitedSince, isNeeded = awaitedSince, needsPeer || len(nodes) > 0
 	if startTime := time.Now(); isNeeded && startTime.After(r.nextFileEvidenceTime) {
 		input.fileEvidence.isPeerComplete = needsPeer && r.options.IsPeerComplete()
 		if len(nodes) > 0 && r.options.CheckFileAudit(notBefore) {

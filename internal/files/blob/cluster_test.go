@@ -91,6 +91,8 @@ type testCluster struct {
 	downNodes        sync.Map
 	// fullNodes holds the nodes whose fillableFS reports no free space.
 	fullNodes sync.Map
+	// openErrors maps a node to the error with which its fillableFS opens streamed packs.
+	openErrors sync.Map
 	// misplacedGroups maps a node to its last argument of Options.RecordMisplacedGroups.
 	misplacedGroups sync.Map
 	// isPeerGone is the verdict of both sites.

@@ -64,12 +64,8 @@ func (r *Repairer) handOffGroups(ctx context.Context) (hasWork bool) {
 func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state *handoff, sent stamp) error {
 	candidates := state.files
 	state.files = nil
-	for _, batch := range splitBatches(candidates) {
-		// An index entry is no proof of a copy. A copy that fails this check then fails the pin.
-		if _, err := r.quorum.callLookup(ctx, state.replicas[0], transport.ChannelBulkBacklog, lookup{mode: modeVerify, stamp: sent, keys: getKeys(batch)}); err != nil {
-			return err
-		}
-	}
+	// A copy that is found damaged here fails the pin below, and is handed off again.
+	verifiedCounts := r.countVerifiedCopies(ctx, state.replicas, candidates, sent)
 	locations, err := r.quorum.collectEvidence(ctx, getKeys(candidates))
 	if err != nil {
 		return err
@@ -87,6 +83,7 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	if err != nil {
 		return err
 	}
+	evictable = slices.DeleteFunc(evictable, func(file ids.FileInfo) bool { return verifiedCounts[file.Key] < len(state.replicas) })
 	for _, file := range slices.Concat(evictable, r.selectCollectedMisplacedFiles(ctx, state.replicas, vanished)) {
 		// A pin at a later epoch or a later upload has not been passed on to the replicas, and keeps the copy for now.
 		if err := r.local.deleteLocal(file.Key, sent.epoch+1, pushTime); err != nil {

@@ -129,7 +129,7 @@ const (
 // lookup asks one node about files.
 type lookup struct {
 	mode lookupMode
-	// checksBytes makes modePin confirm only an intact copy.
+	// checksBytes makes modePin confirm only an intact copy, and modeVerify check the SHA-256 of the bytes on the disk.
 	checksBytes bool
 	// renewsUpload makes modePin restart the grace period of a held copy.
 	renewsUpload bool

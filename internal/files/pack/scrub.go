@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/base/clock"
@@ -58,7 +59,7 @@ type scrubber struct {
 	sweptLengths map[packID]int64
 	// rescanCounts holds the number of checks that each pack with flagHasUnreadRange has had.
 	rescanCounts map[packID]uint
-	// evictedFolios belongs to one call of verifyNextFiles, whose small files would otherwise evict each other's pages.
+	// evictedFolios belongs to one call of verifyStep, whose small files would otherwise evict each other's pages.
 	evictedFolios folioSet
 }
 
@@ -100,7 +101,6 @@ func getScrubRate(total Summary) float64 {
 
 // verifyNextFiles advances the cursor by about scrubStepBytes, and returns the pause before the next call.
 func (s *scrubber) verifyNextFiles() (delay time.Duration, err error) {
-	const pageSize = scrubStepBytes / scrubBytesPerFile
 	startTime, cursor := time.Now(), s.index.progress.getScrubCursor()
 	if cursor == (ids.FileKey{}) {
 		s.passStartTime = startTime
@@ -112,23 +112,55 @@ func (s *scrubber) verifyNextFiles() (delay time.Duration, err error) {
 		}
 		s.rateTime, s.bytesPerSecond = startTime, getScrubRate(total)
 	}
-	files, err := s.index.listFiles(cursor, getLastKey(), pageSize, entry.hasCopy)
-	if err != nil {
+	step, err := s.verifyStep(cursor)
+	if step == nil {
 		return packCheckInterval, err
 	}
-	s.evictedFolios = folioSet{}
-	isLastPage, byteCount := len(files) < pageSize, int64(0)
-	for ; len(files) > 0 && byteCount < scrubStepBytes; files = files[1:] {
-		err = errors.Join(err, s.scrubFile(files[0].key))
-		byteCount, cursor = byteCount+files[0].size+scrubBytesPerFile, getNextKey(files[0].key)
-	}
 	workDuration := time.Since(startTime)
-	delay = max(time.Duration(float64(byteCount)/s.bytesPerSecond*float64(time.Second))-workDuration, s.background.ReserveWork(pacing.WeightMaintenance, workDuration))
-	if isLastPage && len(files) == 0 {
-		cursor, delay = ids.FileKey{}, max(delay, minScrubPassDuration-time.Since(s.passStartTime))
+	delay = max(time.Duration(float64(step.byteCount)/s.bytesPerSecond*float64(time.Second))-workDuration, s.background.ReserveWork(pacing.WeightMaintenance, workDuration))
+	if step.nextKey == (ids.FileKey{}) {
+		delay = max(delay, minScrubPassDuration-time.Since(s.passStartTime))
 	}
-	s.index.progress.setScrubCursor(cursor)
+	s.index.progress.setScrubCursor(step.nextKey)
 	return delay, err
+}
+
+// scrubStep is the result of verifyStep.
+type scrubStep struct {
+	keys      []ids.FileKey
+	byteCount int64
+	// nextKey is the zero key after the last copy.
+	nextKey ids.FileKey
+}
+
+// verifyStep verifies about scrubStepBytes from startKey on. It goes on after a copy whose state remains unknown, and returns nil if the index fails.
+func (s *scrubber) verifyStep(startKey ids.FileKey) (*scrubStep, error) {
+	const pageSize = scrubStepBytes / scrubBytesPerFile
+	files, err := s.index.listFiles(startKey, getLastKey(), pageSize, entry.hasCopy)
+	if err != nil {
+		return nil, err
+	}
+	s.evictedFolios = folioSet{}
+	step, isLastPage := &scrubStep{}, len(files) < pageSize
+	for ; len(files) > 0 && step.byteCount < scrubStepBytes; files = files[1:] {
+		err = errors.Join(err, s.scrubFile(files[0].key))
+		step.keys, step.nextKey = append(step.keys, files[0].key), getNextKey(files[0].key)
+		step.byteCount += files[0].size + scrubBytesPerFile
+	}
+	if isLastPage && len(files) == 0 {
+		step.nextKey = ids.FileKey{}
+	}
+	return step, err
+}
+
+// VerifyCopies is one step of a pass of the scrub from startKey on, without pauses. nextKey is the zero key after the last copy.
+// It fails if the state of a copy remains unknown.
+func (s *Store) VerifyCopies(startKey ids.FileKey, guard ScrubGuard) (damagedKeys []ids.FileKey, nextKey ids.FileKey, err error) {
+	step, err := newScrubber(s, guard).verifyStep(startKey)
+	if err != nil {
+		return nil, startKey, err
+	}
+	return slices.DeleteFunc(step.keys, func(key ids.FileKey) bool { return !s.HasDamagedCopy(key) }), step.nextKey, nil
 }
 
 // scrubFile returns an error only if the state of the copy remains unknown.

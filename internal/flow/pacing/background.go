@@ -25,6 +25,8 @@ const (
 	// WeightMaintenance is for the scrub and for compaction, and WeightCompactionBacklog for compaction while further packs are due.
 	WeightMaintenance       WorkWeight = 4
 	WeightCompactionBacklog WorkWeight = 2
+	// WeightVerification is for the reads of all copies that precede the removal of a node that is down.
+	WeightVerification WorkWeight = 2
 	// WeightArchive is for the batches of the archiver, of which a node runs one at a time.
 	WeightArchive WorkWeight = 1
 	// WeightAudit is for the audit of references, whose pages occupy all nodes of a site at once.

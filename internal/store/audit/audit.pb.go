@@ -457,17 +457,64 @@ func (x *PassReport) GetDurationMicroseconds() int64 {
 	return 0
 }
 
+type TokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless 0, the argument of blob.Repairer.CheckOwnCopies.
+	VerificationId uint64 `protobuf:"fixed64,1,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TokenRequest) Reset() {
+	*x = TokenRequest{}
+	mi := &file_internal_store_audit_audit_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRequest) ProtoMessage() {}
+
+func (x *TokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_audit_audit_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
+func (*TokenRequest) Descriptor() ([]byte, []int) {
+	return file_internal_store_audit_audit_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TokenRequest) GetVerificationId() uint64 {
+	if x != nil {
+		return x.VerificationId
+	}
+	return 0
+}
+
 type TokenReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The result of blob.Coverage.GetToken.
-	Token         uint64 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Token uint64 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	// The result of blob.Repairer.CheckOwnCopies.
+	AreCopiesVerified bool `protobuf:"varint,2,opt,name=are_copies_verified,json=areCopiesVerified,proto3" json:"are_copies_verified,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TokenReply) Reset() {
 	*x = TokenReply{}
-	mi := &file_internal_store_audit_audit_proto_msgTypes[7]
+	mi := &file_internal_store_audit_audit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +526,7 @@ func (x *TokenReply) String() string {
 func (*TokenReply) ProtoMessage() {}
 
 func (x *TokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_audit_audit_proto_msgTypes[7]
+	mi := &file_internal_store_audit_audit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +539,7 @@ func (x *TokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenReply.ProtoReflect.Descriptor instead.
 func (*TokenReply) Descriptor() ([]byte, []int) {
-	return file_internal_store_audit_audit_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_audit_audit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TokenReply) GetToken() uint64 {
@@ -500,6 +547,13 @@ func (x *TokenReply) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
+}
+
+func (x *TokenReply) GetAreCopiesVerified() bool {
+	if x != nil {
+		return x.AreCopiesVerified
+	}
+	return false
 }
 
 type Empty struct {
@@ -510,7 +564,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_store_audit_audit_proto_msgTypes[8]
+	mi := &file_internal_store_audit_audit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +576,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_audit_audit_proto_msgTypes[8]
+	mi := &file_internal_store_audit_audit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +589,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_store_audit_audit_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_audit_audit_proto_rawDescGZIP(), []int{9}
 }
 
 var File_internal_store_audit_audit_proto protoreflect.FileDescriptor
@@ -574,10 +628,13 @@ const file_internal_store_audit_audit_proto_rawDesc = "" +
 	"\n" +
 	"PassReport\x120\n" +
 	"\x06counts\x18\x01 \x01(\v2\x18.serafin.audit.v1.CountsR\x06counts\x123\n" +
-	"\x15duration_microseconds\x18\x02 \x01(\x03R\x14durationMicroseconds\"\"\n" +
+	"\x15duration_microseconds\x18\x02 \x01(\x03R\x14durationMicroseconds\"7\n" +
+	"\fTokenRequest\x12'\n" +
+	"\x0fverification_id\x18\x01 \x01(\x06R\x0everificationId\"R\n" +
 	"\n" +
 	"TokenReply\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x06R\x05token\"\a\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12.\n" +
+	"\x13are_copies_verified\x18\x02 \x01(\bR\x11areCopiesVerified\"\a\n" +
 	"\x05EmptyB,Z*serafin.example/store/internal/store/auditb\x06proto3"
 
 var (
@@ -592,7 +649,7 @@ func file_internal_store_audit_audit_proto_rawDescGZIP() []byte {
 	return file_internal_store_audit_audit_proto_rawDescData
 }
 
-var file_internal_store_audit_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_store_audit_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_store_audit_audit_proto_goTypes = []any{
 	(*RangeRequest)(nil),   // 0: serafin.audit.v1.RangeRequest
 	(*Listing)(nil),        // 1: serafin.audit.v1.Listing
@@ -601,8 +658,9 @@ var file_internal_store_audit_audit_proto_goTypes = []any{
 	(*Counts)(nil),         // 4: serafin.audit.v1.Counts
 	(*PageReply)(nil),      // 5: serafin.audit.v1.PageReply
 	(*PassReport)(nil),     // 6: serafin.audit.v1.PassReport
-	(*TokenReply)(nil),     // 7: serafin.audit.v1.TokenReply
-	(*Empty)(nil),          // 8: serafin.audit.v1.Empty
+	(*TokenRequest)(nil),   // 7: serafin.audit.v1.TokenRequest
+	(*TokenReply)(nil),     // 8: serafin.audit.v1.TokenReply
+	(*Empty)(nil),          // 9: serafin.audit.v1.Empty
 }
 var file_internal_store_audit_audit_proto_depIdxs = []int32{
 	4, // 0: serafin.audit.v1.PageReply.counts:type_name -> serafin.audit.v1.Counts
@@ -625,7 +683,7 @@ func file_internal_store_audit_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_audit_audit_proto_rawDesc), len(file_internal_store_audit_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,7 +52,12 @@ func (s *Service) registerHandlers() {
 	registerHandler(s, transport.MethodAuditListCopies, withRange(func(keys keyRange) (*Listing, error) { return listCopies(s.options.Packs, keys) }))
 	registerHandler(s, transport.MethodAuditResolveReferences, s.serveResolution)
 	registerHandler(s, transport.MethodAuditReportPass, s.servePassReport)
-	registerHandler(s, transport.MethodAuditGetToken, func(*Empty) (*TokenReply, error) { return &TokenReply{Token: s.options.Files.Coverage.GetToken()}, nil })
+	registerHandler(s, transport.MethodAuditGetToken, s.serveToken)
+}
+
+func (s *Service) serveToken(request *TokenRequest) (*TokenReply, error) {
+	areCopiesVerified := request.VerificationId != 0 && s.options.Files.Repairer.CheckOwnCopies(request.VerificationId)
+	return &TokenReply{Token: s.options.Files.Coverage.GetToken(), AreCopiesVerified: areCopiesVerified}, nil
 }
 
 func withRange[Reply any](serve func(keyRange) (*Reply, error)) func(*RangeRequest) (*Reply, error) {
@@ -149,13 +154,14 @@ func collectReplies[Reply any](replies map[ids.NodeID]*Reply, err error) ([]*Rep
 	return slices.Collect(maps.Values(replies)), err
 }
 
-func (s *Service) fetchTokens(ctx context.Context) (tokenMap, error) {
-	replies, err := callLiveNodes[TokenReply](ctx, s, transport.MethodAuditGetToken, &Empty{})
-	tokens := tokenMap{}
+// fetchTokens also reports whether all live nodes have completed the verification of their copies with verificationID, which may be 0.
+func (s *Service) fetchTokens(ctx context.Context, verificationID uint64) (tokens tokenMap, areCopiesVerified bool, err error) {
+	replies, err := callLiveNodes[TokenReply](ctx, s, transport.MethodAuditGetToken, &TokenRequest{VerificationId: verificationID})
+	tokens, areCopiesVerified = tokenMap{}, true
 	for node, reply := range replies {
-		tokens[node] = reply.Token
+		tokens[node], areCopiesVerified = reply.Token, areCopiesVerified && reply.AreCopiesVerified
 	}
-	return tokens, err
+	return tokens, areCopiesVerified, err
 }
 
 // listLiveNodes always includes this node.

@@ -55,8 +55,9 @@ type Service struct {
 	handlerSlots *semaphore.Weighted
 	runner       sync.WaitGroup
 
-	mutex    sync.Mutex
-	schedule schedule
+	mutex        sync.Mutex
+	schedule     schedule
+	verification verification
 }
 
 // Status describes the audit of a site.
@@ -116,13 +117,16 @@ func (s *Service) MayLackFiles() bool {
 	return s.schedule.getMissingCount() > 0 || needsResult && s.schedule.isResultAwaited(time.Now(), options.Files.Coverage.GetUncoveredTime())
 }
 
-// CheckCleanPass reports whether a pass that began after notBefore has found enough copies of each referenced file, with
-// all shards in sync, and the site cannot have lost all copies of one since. If not, it requests a pass.
+// CheckCleanPass reports whether all live nodes have read their copies after notBefore, a later pass has found enough copies of each
+// referenced file, with all shards in sync, and the site cannot have lost all copies of one since. If not, it requests what is missing.
 func (s *Service) CheckCleanPass(notBefore time.Time) bool {
-	tokens, err := s.fetchTokens(s.ctx)
+	s.mutex.Lock()
+	verificationID := s.verification.requestVerification(time.Now(), notBefore)
+	s.mutex.Unlock()
+	tokens, areCopiesVerified, err := s.fetchTokens(s.ctx, verificationID)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return err == nil && s.schedule.checkProof(time.Now(), notBefore, tokens)
+	return err == nil && s.verification.recordReplies(time.Now(), verificationID, areCopiesVerified) && s.schedule.checkProof(time.Now(), s.verification.endTime, tokens)
 }
 
 func (s *Service) runPasses() {
@@ -161,7 +165,7 @@ func (s *Service) startPassIfDue() bool {
 }
 
 func (s *Service) runAndReportPass() error {
-	tokens, err := s.fetchTokens(s.ctx)
+	tokens, _, err := s.fetchTokens(s.ctx, 0)
 	startTime := time.Now()
 	if err == nil {
 		err = runPass(s.ctx, len(tokens), s.auditPageWithRetries, func(counts *Counts) {
