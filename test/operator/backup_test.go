@@ -19,6 +19,7 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/archive/objectstore/objectstoretest"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/backup"
 	"serafin.example/store/internal/domain/backupapi"
 	"serafin.example/store/test/testcluster"
@@ -178,6 +179,8 @@ func testInvalidRecords(source, target *fixture) {
 		require.Equal(t, http.StatusBadRequest, waitForAnswer(source, http.MethodGet, path, "").status, path)
 	}
 	encoded := waitForAnswer(source, http.MethodGet, path, "").body
+	authority, err := admin.OpenKeyAdministrator(target.Directory, target.File, io.Discard)
+	require.NoError(t, err)
 	for expected, change := range map[string]func(*backupapi.Record){
 		"unknown seal key": func(*backupapi.Record) {},
 		"step 1 has hash":  func(record *backupapi.Record) { record.Steps[0].Step.Request.Title = "Other" },
@@ -190,7 +193,9 @@ func testInvalidRecords(source, target *fixture) {
 		change(record)
 		changed, err := proto.Marshal(record)
 		require.NoError(t, err)
-		answer := waitForAnswer(target, http.MethodPut, path, string(changed))
+		signature, err := authority.SignRecord(record)
+		require.NoError(t, err)
+		answer := waitForAnswer(target, http.MethodPut, path+"?"+backupapi.SignatureParameter+"="+signature, string(changed))
 		require.Regexp(t, `^4\d\d .*`+expected, fmt.Sprint(answer.status, " ", answer.body))
 	}
 	require.Equal(t, http.StatusNotFound, waitForAnswer(target, http.MethodGet, path, "").status)

@@ -100,7 +100,8 @@ func TestBackupKeepsWhatRolledBackClusterHasLost(t *testing.T) {
 		signLease(t, api, shortened)
 		signLease(t, api, diverged)
 		vanished := completeLeases(t, s.Cluster, 6)
-		f.runBackup(s.Cluster)
+		// The run stores the records of its own reads, which the cluster then loses too.
+		auditRecordCount := f.runBackup(s.Cluster)[backup.OutcomeAuditRecords]
 		restartCluster("restore")
 
 		// These steps reuse the log positions that the cursors have passed.
@@ -109,7 +110,7 @@ func TestBackupKeepsWhatRolledBackClusterHasLost(t *testing.T) {
 		require.NoError(t, err)
 		report, err := f.newSession(s.Cluster).RunBackup(ctx, backup.RunOptions{})
 		require.ErrorContains(t, err, "vanished")
-		require.Subset(t, report.Counts, map[backup.Outcome]int64{backup.OutcomeFailed: int64(len(vanished) + 2), backup.OutcomeStored: int64(len(added) + 2)})
+		require.Subset(t, report.Counts, map[backup.Outcome]int64{backup.OutcomeFailed: int64(len(vanished)+2) + auditRecordCount, backup.OutcomeStored: int64(len(added) + 2)})
 		_, err = f.newSession(s.Cluster).PruneRepository(ctx, 0)
 		require.NoError(t, err)
 

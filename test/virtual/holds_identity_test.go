@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"testing"
@@ -96,25 +97,23 @@ func TestBackupTakesReleaseOnlyOnceBothSitesHaveIt(t *testing.T) {
 		ctx, f, id := t.Context(), newBackupFixture(t), createCompletedEnvelope(s, "a")
 		require.NoError(t, s.NewClient().PlaceHold(ctx, id, "case"))
 		f.runBackup(s.Cluster)
-		s.ApplyFaults("delay a b 100ms")
-		// The link is cut after the audit record is confirmed, and before the release is.
-		for cutDelay := 100 * time.Millisecond; ; cutDelay += 50 * time.Millisecond {
-			require.Less(t, cutDelay, 2*time.Second, "no release has stayed unconfirmed")
-			statuses := make(chan int)
-			go func() {
-				statuses <- s.Recorder.ReleaseHold(ctx, s.Recorder.PickTarget(testcluster.Tenant, "a"), id, "case", nil).Status
-			}()
-			time.Sleep(cutDelay)
-			s.InjectFaults("cut a b")
-			require.NotEqual(t, http.StatusNoContent, <-statuses)
-			s.WaitForState("a", client.StateAlone)
-			if s.Recorder.ListHolds(ctx, s.Recorder.PickTarget(testcluster.Tenant, "a"), id).Status != http.StatusOK {
-				break
-			}
-			s.InjectFaults("heal")
-			s.WaitForRecovery()
-			s.ApplyFaults("delay a b 100ms")
+		s.ApplyFaults("delay a b 200ms")
+		statuses, atHome := make(chan int), s.NewSiteClient("a")
+		requireHolds(t, s, "a", id, "case")
+		go func() {
+			statuses <- s.Recorder.ReleaseHold(ctx, s.Recorder.PickTarget(testcluster.Tenant, "a"), id, "case", nil).Status
+		}()
+		// A read waits for the other site from the moment when site a has appended the release.
+		for isAppended := false; !isAppended; time.Sleep(10 * time.Millisecond) {
+			readContext, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+			names, err := atHome.ListHolds(readContext, id)
+			cancel()
+			isAppended = err != nil
+			require.True(t, isAppended || len(names) == 1, "the release is already confirmed")
 		}
+		s.InjectFaults("cut a b")
+		require.Equal(t, http.StatusServiceUnavailable, <-statuses)
+		s.WaitForState("a", client.StateAlone)
 		requireHolds(t, s, "b", id, "case")
 		_, _ = f.newSession(s.Cluster).RunBackup(ctx, backup.RunOptions{}) // A run during a cut may be incomplete.
 		require.Equal(t, []string{"case"}, f.readStoredHolds(id))

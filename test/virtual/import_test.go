@@ -101,7 +101,7 @@ func TestImportNeverLooksLikeASignatureMadeHere(t *testing.T) {
 		}
 		records := listAuditRecords(t, s, "b", "operation=import")
 		require.True(t, slices.ContainsFunc(records, func(record auditlog.Record) bool { return record.Outcome == auditlog.Succeeded }))
-		require.Len(t, records, 3, "one shared record and two refusals")
+		require.Len(t, records, 4, "one shared record per site, and two refusals")
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/backupapi"
 	"serafin.example/store/internal/domain/keychange"
 )
 
@@ -38,4 +39,9 @@ func (a *KeyAdministrator) publishToBothSites(ctx context.Context, change keycha
 		err = fmt.Errorf("a majority of each site must confirm, but nodes %v have not: %w", result.MissingNodes, result.Failure)
 	}
 	return err
+}
+
+// SignRecord returns the signature with which the cluster restores a record that has no seal.
+func (a *KeyAdministrator) SignRecord(record *backupapi.Record) (string, error) {
+	return record.CreateSignature(a.operator.GetAuthorityKey())
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,10 +16,11 @@ import (
 	"serafin.example/store/internal/domain/backupapi"
 )
 
-// Authority signs the key changes of a restore. *admin.KeyAdministrator implements it.
+// Authority signs the key changes and the unsealed records of a restore. *admin.KeyAdministrator implements it.
 type Authority interface {
 	ImportSealKey(context.Context, jose.JSONWebKey) error
 	SetRestore(ctx context.Context, repositoryID string) error
+	SignRecord(*backupapi.Record) (string, error)
 }
 
 // RestoreOptions configures RestoreEnvelopes.
@@ -35,6 +37,8 @@ type RestoreOptions struct {
 type restore struct {
 	*catalog
 	options RestoreOptions
+	// getRecordSigner opens the authority once, because signing needs no token.
+	getRecordSigner func() (Authority, error)
 	// lock is nil if the repository cannot be written.
 	lock          *sharedLock
 	batches       batchLimiter
@@ -48,7 +52,7 @@ func (s Session) RestoreEnvelopes(ctx context.Context, options RestoreOptions) (
 	progress := s.startProgress("Restoring")
 	c, err := s.readCatalog(ctx, progress)
 	if err == nil {
-		r := &restore{catalog: c, options: options, uploadedFiles: newOncePerFile()}
+		r := &restore{catalog: c, options: options, getRecordSigner: sync.OnceValues(options.OpenAuthority), uploadedFiles: newOncePerFile()}
 		r.transferSlots, r.loadedBytes, r.uploadBytes = s.newTransferSlots(), semaphore.NewWeighted(maxLoadedBytes), semaphore.NewWeighted(maxUploadBytes)
 		r.batches = batchLimiter{jobSlots: semaphore.NewWeighted(maxBatchEnvelopeCount), waitForCluster: r.waitUntilInSync}
 		err = r.runRestore(ctx)

@@ -63,7 +63,7 @@ func (r *restore) transferEntry(ctx context.Context, entry repository.Entry) (Ou
 		return "", err
 	}
 	if tombstone != nil {
-		if relation, err := r.Cluster.RestoreRecord(ctx, tombstone); relation != backupapi.Purged {
+		if relation, err := r.submitRecord(ctx, tombstone); relation != backupapi.Purged {
 			return OutcomeUnchanged, err
 		}
 		return OutcomePurged, nil
@@ -159,7 +159,21 @@ func (r *restore) submitEnvelope(ctx context.Context, loaded *repository.Envelop
 		return "", err
 	}
 	r.batches.envelopeCount.Add(1)
-	return r.Cluster.RestoreRecord(ctx, loaded.Record)
+	return r.submitRecord(ctx, loaded.Record)
+}
+
+func (r *restore) submitRecord(ctx context.Context, record *backupapi.Record) (backupapi.Relation, error) {
+	var signature string
+	if record.NeedsSignature() {
+		authority, err := r.getRecordSigner()
+		if err == nil {
+			signature, err = authority.SignRecord(record)
+		}
+		if err != nil {
+			return "", fmt.Errorf("sign the record, which has no seal: %w", err)
+		}
+	}
+	return r.Cluster.RestoreRecord(ctx, record, signature)
 }
 
 func (r *restore) uploadFiles(ctx context.Context, loaded *repository.Envelope) error {

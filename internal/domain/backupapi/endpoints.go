@@ -31,6 +31,8 @@ const (
 	ScanParameter = "request"
 	// ComparisonHeader marks a read that belongs to the comparison of a whole shard. A node with live steps paces those more than others.
 	ComparisonHeader = "Serafin-Backup-Comparison"
+	// SignatureParameter is the query parameter without which a Record that has no seal is not restored.
+	SignatureParameter = "signature"
 	// HashParameter is the query parameter for the SHA-256 of a file.
 	HashParameter = "sha256"
 )

@@ -62,6 +62,10 @@ func (e *operationEvaluator) evaluateEnvelopeCustody(o *operation, target *histo
 		e.answerPurged(o, target)
 	case !target.exists():
 		e.rejectOperation(o, target, e.machine.newUnknownEnvelopeError(o.key))
+	case o.IsDryRun && e.peer.isAbsent:
+		e.rejectUnconfirmableChange(o)
+	case o.IsDryRun && e.protocol.IsDetached:
+		e.operations.parkOperation(o)
 	case o.getCustodyChange() == nil && e.canAnswerForHolds(target):
 		e.operations.awaitFinality(o, target, 1, func() { e.answerPolicy(o) })
 	case e.protocol.GetHome(target.getBirth()) != e.machine.options.Site:
@@ -90,6 +94,10 @@ func (e *operationEvaluator) awaitConfirmation(o *operation, position uint64, on
 	e.operations.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: location, needsBothSites: true, onFinal: onConfirmed})
 }
 
+func (e *operationEvaluator) rejectUnconfirmableChange(o *operation) {
+	e.operations.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot confirm the change", e.machine.getPeerSite()))
+}
+
 func (e *operationEvaluator) queueCustodyChange(o *operation) {
 	var rejection *problem.Error
 	if o.Custody.Action == CustodyAction_CUSTODY_ACTION_PLACE_HOLD {
@@ -97,7 +105,7 @@ func (e *operationEvaluator) queueCustodyChange(o *operation) {
 	}
 	switch {
 	case e.peer.isAbsent:
-		e.operations.failOperation(o, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot confirm the change", e.machine.getPeerSite()))
+		e.rejectUnconfirmableChange(o)
 	case !e.machine.canAppendCustodyRequest(o.key) || e.lacksVersion(o.Custody.Placement != nil || o.Custody.Change.HasPlacements()):
 		e.operations.parkOperation(o)
 	case o.probeResult == nil:

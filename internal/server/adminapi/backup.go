@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"context"
+	"crypto"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type BackupServer struct {
 	Pacer             *BackupPacer
 	DescribeCluster   func() backupapi.Cluster
 	GetClusterVersion func() clusterversion.Version
+	// AuthorityKeys verify the signatures of restored records.
+	AuthorityKeys []crypto.PublicKey
 	// RecordBackupTime is sitemap.Manager.RecordBackupTime.
 	RecordBackupTime func(context.Context, time.Time) error
 }
@@ -37,10 +40,15 @@ type BackupServer struct {
 // GetRoutes returns the operator endpoints.
 func (s *BackupServer) GetRoutes() []api.Route {
 	newBulkAudit := func(operation string) api.Policy {
-		return api.Policy{Audit: &api.Audit{Operation: operation, Describe: describeTenantOfKey, IsBulk: true}}
+		return api.Policy{Audit: &api.Audit{Operation: operation, Describe: describeTenantOfKey, IsBulk: true, NeedsShards: operation == "restore"}}
 	}
+	// The record of a read has no target, because a run reads every tenant.
+	readPolicy := api.Policy{Audit: &api.Audit{Operation: "backup", IsBulk: true, Describe: func(*http.Request) (target, detail string, _ error) { return "", "read", nil }}}
 	newRoute := func(pattern string, get, put api.Handler, putPolicy api.Policy) api.Route {
 		route := api.Route{Pattern: pattern, Access: api.AccessOperator, Handlers: map[string]api.Handler{}, Policies: api.Policies{http.MethodPut: putPolicy}}
+		if pattern != backupapi.ClusterPath {
+			route.Policies[http.MethodGet] = readPolicy
+		}
 		for method, handle := range map[string]api.Handler{http.MethodGet: get, http.MethodPut: put} {
 			if handle != nil {
 				route.Handlers[method] = s.requireClusterVersion(s.Pacer.limitRequests(handle))
@@ -153,6 +161,10 @@ func (s *BackupServer) restoreRecord(writer http.ResponseWriter, request *http.R
 	}
 	if err := record.Verify(key, s.DescribeCluster().SealKeys); err != nil {
 		return problem.Errorf(problem.InvalidRequest, "the record of envelope %s is invalid: %v", key.GetID(), err)
+	}
+	if record.NeedsSignature() && !record.IsSignatureValid(request.URL.Query().Get(backupapi.SignatureParameter), s.AuthorityKeys) {
+		return problem.Errorf(api.CodeForbidden, "the record of envelope %s has no seal, so query parameter %s must be its signature by the cluster's certificate authority; "+
+			"use `serafin backup restore` of the cluster's release with its operator directory", key.GetID(), backupapi.SignatureParameter)
 	}
 	watchdog.ReportProgress(request.Context())
 	relation, err := s.Store.RestoreEnvelope(request.Context(), record)

@@ -29,7 +29,7 @@ func GetMergeRoutes(service *merge.Service) []api.Route {
 		newRoute(http.MethodGet, ForksPath, nil, func(request *http.Request) (*merge.ForkList, error) {
 			return forks.ListForks(request.Context())
 		}),
-		newRoute(http.MethodGet, ForksPath+"/{id}", nil, func(request *http.Request) (*merge.Fork, error) {
+		newRoute(http.MethodGet, ForksPath+"/{id}", api.Policies{http.MethodGet: {Audit: &api.Audit{Operation: "fork_export", NeedsShards: true}}}, func(request *http.Request) (*merge.Fork, error) {
 			return forks.ExportFork(request.Context(), request.PathValue("id"))
 		}),
 		newRoute(http.MethodPost, ForksPath+"/{id}"+ResolveSuffix, api.AuditPost("fork_resolve", describeResolution), func(request *http.Request) (resolution merge.Resolution, _ error) {

@@ -68,9 +68,14 @@ func newTenantDocument(tenant tenants.Tenant, name string) tenantDocument {
 
 // GetTenantRoute returns the route that lists tenants and updates their policies.
 func GetTenantRoute(service *tenants.Service) api.Route {
+	// An update that cannot start writes no audit record.
+	describe := func(request *http.Request) (target, detail string, err error) {
+		target, detail, err = describeTenantUpdate(request)
+		return target, detail, cmp.Or(err, service.CheckChangeAvailable())
+	}
 	return api.Route{
 		Pattern: "/v1/admin/tenants", Access: api.AccessOperator,
-		Policies: api.Policies{http.MethodPost: {Audit: &api.Audit{Operation: "tenant_set", Describe: describeTenantUpdate}}},
+		Policies: api.Policies{http.MethodPost: {Audit: &api.Audit{Operation: "tenant_set", Describe: describe, NeedsShards: true}}},
 		Handlers: map[string]api.Handler{
 			http.MethodGet: func(writer http.ResponseWriter, request *http.Request) error {
 				page, err := listTenants(service, request)

@@ -13,8 +13,12 @@ import (
 	"serafin.example/store/internal/store/auditlog"
 )
 
-// maxAuditTextLength bounds the target and the detail of a record, in characters.
-const maxAuditTextLength = 255
+const (
+	// maxAuditTextLength bounds the target of a record and a query as its detail, in characters.
+	maxAuditTextLength = 255
+	// maxAuditDetailSize is the limit in bytes for the description of a request, which is never truncated.
+	maxAuditDetailSize = 128 << 10
+)
 
 // sitePatternPrefix starts the routes whose target is the site of the answering node.
 const sitePatternPrefix = "/v1/admin/site/"
@@ -34,10 +38,14 @@ func AuditPost(operation string, describe func(*http.Request) (target, detail st
 	return Policies{http.MethodPost: {Audit: &Audit{Operation: operation, Describe: describe}}}
 }
 
+func (c *call) isRead() bool {
+	return c.request.Method == http.MethodGet || c.request.Method == http.MethodHead
+}
+
 // findAudit returns nil if the authenticated request is not recorded.
 func (c *call) findAudit() *Audit {
 	policy := c.route.policies.getPolicy(c.request.Method)
-	isCommand := c.route.access == AccessOperator && !policy.IsQuery && c.request.Method != http.MethodGet && c.request.Method != http.MethodHead
+	isCommand := c.route.access == AccessOperator && !policy.IsQuery && !c.isRead()
 	switch {
 	case policy.Audit == nil && !isCommand || c.identity.TokenID == "" || c.AuditLog == nil || !c.AuditLog.IsEnabled():
 		return nil
@@ -79,10 +87,11 @@ func (c *call) runAudited(audit *Audit, handle func(*call) error) (err error) {
 			return err
 		}
 	}
-	if c.audit.finish, err = c.AuditLog.BeginOperation(c.ctx, c.audit.record, auditlog.BeginOptions{IsShared: audit.IsBulk, AllowsSingleSite: audit.AllowsSingleSite}); err != nil {
+	options := auditlog.BeginOptions{IsShared: audit.IsBulk, AllowsSingleSite: audit.AllowsSingleSite, NeedsShards: audit.NeedsShards}
+	if c.audit.finish, err = c.AuditLog.BeginOperation(c.ctx, c.audit.record, options); err != nil {
 		return err
 	}
-	if !audit.IsBulk {
+	if !audit.IsBulk || c.isRead() {
 		c.audit.record.Operation = ""
 	}
 	if c.identity.IsOperator {
@@ -101,7 +110,10 @@ func (c *call) describeRequest(audit *Audit) error {
 	if c.body.unread = consumed.Bytes(); err != nil {
 		return err
 	}
-	if c.audit.record.Detail = limitAuditText(detail); target != "" {
+	if len(detail) > maxAuditDetailSize {
+		return problem.Errorf(problem.TooLarge, "the request needs %d bytes in the audit log, and the limit is %d; split it", len(detail), maxAuditDetailSize)
+	}
+	if c.audit.record.Detail = strings.Clone(strings.ToValidUTF8(detail, "\uFFFD")); target != "" {
 		c.audit.record.Target = limitAuditText(target)
 	}
 	return nil

@@ -22,6 +22,9 @@ const (
 // retryAfterSeconds is the smallest delay that Retry-After can express. A failover takes about as long.
 const retryAfterSeconds = "1"
 
+// CodeForbidden is the code of a 403 for a valid token.
+const CodeForbidden = codeForbidden
+
 var statusByCode = map[problem.Code]int{
 	problem.InvalidRequest:       http.StatusBadRequest,
 	problem.HashMismatch:         http.StatusBadRequest,

@@ -63,6 +63,11 @@ func (s *fakeStore) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name str
 	})
 }
 
+func (s *fakeStore) CheckHoldChange(ctx context.Context, key ids.EnvelopeKey) error {
+	_, err := s.ListHolds(ctx, key)
+	return err
+}
+
 func (s *fakeStore) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, name string, seenRevision int64) error {
 	return s.runLocked(ctx, func() error {
 		hold := s.envelopes[key].policy.FindHold(name)

@@ -28,11 +28,11 @@ func describeHold(request *http.Request) (target, detail string, err error) {
 	return "", name, nil
 }
 
-// checkHoldTarget refuses a request for an unknown or purged envelope.
+// checkHoldTarget refuses a request for an unknown or purged envelope, or one that the other site cannot confirm.
 func (c *call) checkHoldTarget() error {
 	key, err := c.getEnvelopeKey()
 	if err == nil {
-		_, err = c.Store.ListHolds(c.ctx, key)
+		err = c.Store.CheckHoldChange(c.ctx, key)
 	}
 	return err
 }

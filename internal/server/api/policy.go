@@ -33,6 +33,8 @@ type Audit struct {
 	IsBulk bool
 	// AllowsSingleSite lets a tenant's operation run while the other site is unreachable, and so has neither it nor its record.
 	AllowsSingleSite bool
+	// NeedsShards marks an operator's request that fails without the shards, so that it may also depend on them once the spool is full.
+	NeedsShards bool
 	// check, unless nil, runs before the record is written. It can refuse or answer a request that would change nothing.
 	check func(*call) error
 }

@@ -169,3 +169,6 @@ func (r *Ring) storeChanges() error {
 }
 
 func (r *Ring) wakeExchanger() { syncutil.Notify(r.wakeSignal) }
+
+// GetAuthorityKeys returns the public keys of the cluster's certificate authority.
+func (r *Ring) GetAuthorityKeys() []crypto.PublicKey { return r.authorityKeys }

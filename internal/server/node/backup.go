@@ -10,6 +10,7 @@ func (n *node) getBackupRoutes() []api.Route {
 	server := &adminapi.BackupServer{
 		Store: n.coordinator.Load(), Tenants: n.tenants, Pacer: adminapi.NewBackupPacer(n.background),
 		GetClusterVersion: n.process.ClusterVersion.GetActive, RecordBackupTime: n.siteMap.RecordBackupTime,
+		AuthorityKeys: n.keys.GetAuthorityKeys(),
 		DescribeCluster: func() backupapi.Cluster {
 			return backupapi.Cluster{
 				ID: n.process.ID, ShardCount: n.process.ShardCount, SealKeys: n.keys.GetSealKeys(), Time: n.clock.GuessTime().UTC(),

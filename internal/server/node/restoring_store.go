@@ -88,6 +88,11 @@ func (s restoringStore) ListEnvelopes(ctx context.Context, tenant ids.Tenant, qu
 	return page, err
 }
 
+func (s restoringStore) CheckHoldChange(ctx context.Context, key ids.EnvelopeKey) error {
+	wasRestoring := s.isRestoring()
+	return hideAbsence(wasRestoring, s.Store.CheckHoldChange(ctx, key))
+}
+
 func (s restoringStore) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string) error {
 	wasRestoring := s.isRestoring()
 	return hideAbsence(wasRestoring, s.Store.PlaceHold(ctx, key, name))

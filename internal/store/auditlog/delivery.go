@@ -11,9 +11,9 @@ import (
 // deliveryRetryDelay is the pause between the attempts to deliver a spooled record.
 const deliveryRetryDelay = 2 * time.Second
 
-// beginSpooled needs a shard only if the spool is full or cannot be written.
-func (l *Log) beginSpooled(ctx context.Context, record Record) (FinishFunc, error) {
-	entry, firstAttempt := l.spool.beginRequest(record)
+// beginSpooled needs a shard only if the spool cannot be written, or if it is full and needsShards is set.
+func (l *Log) beginSpooled(ctx context.Context, record Record, needsShards bool) (FinishFunc, error) {
+	entry, firstAttempt := l.spool.beginRequest(record, needsShards)
 	if entry == nil {
 		return l.beginReplicated(ctx, record, true)
 	}
@@ -21,7 +21,7 @@ func (l *Log) beginSpooled(ctx context.Context, record Record) (FinishFunc, erro
 		l.startWrite(func() { l.deliverEntry(entry) })
 	}
 	if !l.storeSpool(ctx) {
-		if _, err := l.createEnvelope(ctx, record); err != nil {
+		if _, err := l.createEnvelope(ctx, l.spool.getRecord(entry)); err != nil {
 			l.spool.finishRequest(entry, Unknown)
 			return nil, err
 		}

@@ -2,7 +2,6 @@ package auditlog
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
@@ -60,11 +59,7 @@ func (l *Log) ListRecords(ctx context.Context, query Query) (Page, error) {
 	}
 	page := Page{Records: []Record{}, NextCursor: listed.NextCursor, IsComplete: listed.IsComplete}
 	for _, item := range listed.Items {
-		record, err := decodeRecord(item.Summary)
-		if err != nil {
-			return Page{}, fmt.Errorf("decode the audit record in envelope %s: %w", item.EnvelopeID, err)
-		}
-		if query.matchesRecord(record) {
+		if record := decodeRecord(item); query.matchesRecord(record) {
 			page.Records = append(page.Records, record)
 		}
 	}

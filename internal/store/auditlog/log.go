@@ -102,10 +102,12 @@ type FinishFunc func(context.Context, Outcome)
 
 // BeginOptions relaxes the rules of BeginOperation.
 type BeginOptions struct {
-	// IsShared stores equal records of one hour once. Their outcome is Succeeded if that of any is.
+	// IsShared stores equal records of one hour and site once. Their outcome is Succeeded if that of any is.
 	IsShared bool
 	// AllowsSingleSite accepts a single_site receipt for a tenant's record.
 	AllowsSingleSite bool
+	// NeedsShards lets an operator's record depend on a shard once the spool is full.
+	NeedsShards bool
 }
 
 // BeginOperation makes record durable, and the operation may run only if it succeeds. A tenant's record must reach both sites.
@@ -117,13 +119,13 @@ func (l *Log) BeginOperation(ctx context.Context, record Record, options BeginOp
 			return func(context.Context, Outcome) {}, nil
 		}
 	}
-	begin := l.beginSpooled
-	if record.Tenant != "" {
-		begin = func(ctx context.Context, record Record) (FinishFunc, error) {
-			return l.beginReplicated(ctx, record, options.AllowsSingleSite)
-		}
+	var finish FinishFunc
+	var err error
+	if record.Tenant == "" {
+		finish, err = l.beginSpooled(ctx, record, options.NeedsShards)
+	} else {
+		finish, err = l.beginReplicated(ctx, record, options.AllowsSingleSite)
 	}
-	finish, err := begin(ctx, record)
 	if err != nil || !options.IsShared {
 		return finish, err
 	}
@@ -148,8 +150,9 @@ func (l *Log) completeRecord(record Record) Record {
 	return record
 }
 
+// deriveSharedID includes the site, because both sites accept one idempotency key during a link cut.
 func deriveSharedID(r Record) string {
-	digest := ids.DeriveRequestID(fmt.Sprintf("%q %q %q %q %d", r.TokenID, r.Operation, r.Target, r.Detail, r.Time.Truncate(time.Hour).Unix()))
+	digest := ids.DeriveRequestID(fmt.Sprintf("%s %q %q %q %q %d", r.Node.GetSite(), r.TokenID, r.Operation, r.Target, r.Detail, r.Time.Truncate(time.Hour).Unix()))
 	return base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(digest)
 }
 
@@ -158,14 +161,12 @@ func (l *Log) beginReplicated(ctx context.Context, record Record, allowsSingleSi
 	if err != nil {
 		return nil, err
 	}
-	finish := func(ctx context.Context, outcome Outcome) {
-		l.tryWrite(ctx, func(ctx context.Context) (storeapi.Receipt, error) { return l.appendOutcome(ctx, receipt, outcome) })
-	}
 	if !allowsSingleSite && receipt.Durability != storeapi.TwoSite {
-		finish(ctx, Refused)
 		return nil, problem.Unavailablef(problem.ReasonPeerUnreachable, "site %s cannot confirm the audit record", l.Node.GetSite().GetPeer())
 	}
-	return finish, nil
+	return func(ctx context.Context, outcome Outcome) {
+		l.tryWrite(ctx, func(ctx context.Context) (storeapi.Receipt, error) { return l.appendOutcome(ctx, receipt, outcome) })
+	}, nil
 }
 
 // tryWrite is for a write whose loss hides no change.

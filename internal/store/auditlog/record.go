@@ -10,6 +10,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 // Outcome is the result of a recorded operation.
@@ -23,6 +24,9 @@ const (
 	Unknown Outcome = "unknown"
 )
 
+// MalformedOperation is the Operation of a stored record that no node has written. Its ID is that of its envelope.
+const MalformedOperation = "malformed"
+
 // Record describes one request. It holds no content of an envelope.
 type Record struct {
 	ID        string    `json:"id"`
@@ -34,7 +38,7 @@ type Record struct {
 	Tenant string `json:"tenant,omitempty"`
 	Detail string `json:"detail,omitempty"`
 	// Node received the request.
-	Node    ids.NodeID `json:"node"`
+	Node    ids.NodeID `json:"node,omitzero"`
 	Outcome Outcome    `json:"outcome,omitempty"`
 	// OmittedRefusalCount counts the refusals of the token that Node has not recorded since its previous record of one.
 	OmittedRefusalCount int `json:"omitted_refusal_count,omitempty"`
@@ -71,8 +75,17 @@ func newOutcomeRequest(outcome Outcome) *envelope.Request {
 	return request
 }
 
-func decodeRecord(summary *envelope.Summary) (record Record, err error) {
-	err = json.Unmarshal([]byte(summary.Title), &record)
-	record.Outcome = outcomesByStatus[summary.Status]
-	return record, err
+// isWellFormed reports whether a list with r can be encoded and decoded.
+func (r Record) isWellFormed() bool {
+	_, err := r.Time.MarshalJSON()
+	return err == nil && r.ID != "" && r.Node != 0
+}
+
+// decodeRecord returns a record with MalformedOperation for an envelope whose title is no Record.
+func decodeRecord(item storeapi.ListItem) (record Record) {
+	if json.Unmarshal([]byte(item.Summary.Title), &record) != nil || !record.isWellFormed() || outcomesByStatus[item.Summary.Status] == "" {
+		return Record{ID: item.EnvelopeID.String(), Operation: MalformedOperation, Outcome: Unknown}
+	}
+	record.Outcome = outcomesByStatus[item.Summary.Status]
+	return record
 }

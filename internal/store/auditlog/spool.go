@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,8 +19,11 @@ import (
 const (
 	// SpoolFileName is the file in each of Options.SpoolDirectories.
 	SpoolFileName = "audit-spool.json"
-	// maxSpooledCount bounds that file to about 1 MB.
-	maxSpooledCount = 1000
+	// The spool is full at maxSpooledCount records, or at maxSpooledDetailSize bytes of their details.
+	maxSpooledCount      = 1000
+	maxSpooledDetailSize = 1 << 20
+	// maxAttemptAge bounds the time by which a record precedes a later attempt that shares it.
+	maxAttemptAge = 10 * time.Minute
 )
 
 // spool keeps records on this node until both sites have them.
@@ -72,19 +76,48 @@ func (s *spool) listEntries() []*spoolEntry {
 	return slices.Collect(maps.Values(s.entries))
 }
 
-// beginRequest returns a nil entry if the spool is full. firstAttempt is nil unless the entry is new.
-func (s *spool) beginRequest(record Record) (entry *spoolEntry, firstAttempt <-chan struct{}) {
+// beginRequest returns a nil entry only if the spool is full and needsShards is set. Any other request may be the one that
+// lets the spool drain, so a full spool takes it, but once for all its attempts. firstAttempt is nil unless the entry is new.
+func (s *spool) beginRequest(record Record, needsShards bool) (entry *spoolEntry, firstAttempt <-chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if entry = s.entries[record.ID]; entry == nil {
-		if len(s.entries) >= maxSpooledCount {
+	if entry = s.entries[record.ID]; entry == nil && s.isFull() {
+		if needsShards {
 			return nil, nil
 		}
+		entry = s.findFailedAttempt(record)
+	}
+	if entry == nil {
 		entry = newSpoolEntry(record)
 		s.entries[record.ID], firstAttempt = entry, entry.nextAttempt
 	}
 	entry.requestCount++
 	return entry, firstAttempt
+}
+
+func (s *spool) isFull() bool {
+	detailSize := 0
+	for _, entry := range s.entries {
+		detailSize += len(entry.record.Detail)
+	}
+	return len(s.entries) >= maxSpooledCount || detailSize >= maxSpooledDetailSize
+}
+
+// findFailedAttempt returns the entry of a recent equal request that has ended with an unknown outcome, or nil.
+func (s *spool) findFailedAttempt(record Record) *spoolEntry {
+	for _, entry := range s.entries {
+		if r := entry.record; entry.requestCount == 0 && r.Outcome == Unknown && record.Time.Sub(r.Time) < maxAttemptAge &&
+			r.TokenID == record.TokenID && r.Operation == record.Operation && r.Target == record.Target && r.Detail == record.Detail {
+			return entry
+		}
+	}
+	return nil
+}
+
+func (s *spool) getRecord(entry *spoolEntry) Record {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return entry.record
 }
 
 func (s *spool) finishRequest(entry *spoolEntry, outcome Outcome) (nextAttempt <-chan struct{}) {

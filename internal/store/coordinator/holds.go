@@ -33,6 +33,10 @@ func (s *EnvelopeService) newPlacement() *custody.Placement {
 }
 
 func (s *EnvelopeService) submitCustodyRequest(ctx context.Context, key ids.EnvelopeKey, request *shard.CustodyRequest) (*custody.Policy, error) {
+	return s.submitCustodyOperation(ctx, key, &shard.Operation{Custody: request})
+}
+
+func (s *EnvelopeService) submitCustodyOperation(ctx context.Context, key ids.EnvelopeKey, operation *shard.Operation) (*custody.Policy, error) {
 	if shard.IsTenantSubject(key) {
 		// A client must not reach the tenant's policy through the envelope id that consists of zeros.
 		return nil, problem.Errorf(problem.NotFound, "envelope %s does not exist", key.GetID())
@@ -40,7 +44,8 @@ func (s *EnvelopeService) submitCustodyRequest(ctx context.Context, key ids.Enve
 	if err := s.checkCustodyAvailable(); err != nil {
 		return nil, err
 	}
-	result, err := s.submitOperation(ctx, s.getShard(key), &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_CUSTODY, EnvelopeKey: key[:], Custody: request})
+	operation.Kind, operation.EnvelopeKey = shard.OperationKind_OPERATION_KIND_CUSTODY, key[:]
+	result, err := s.submitOperation(ctx, s.getShard(key), operation)
 	return result.GetCustody(), err
 }
 
@@ -53,6 +58,12 @@ func (s *EnvelopeService) ReadHolds(ctx context.Context, key ids.EnvelopeKey) (*
 func (s *EnvelopeService) ListHolds(ctx context.Context, key ids.EnvelopeKey) (storeapi.Holds, error) {
 	policy, err := s.ReadHolds(ctx, key)
 	return storeapi.Holds{Names: policy.ListHolds(), Revision: policy.GetRevision()}, err
+}
+
+// CheckHoldChange implements storeapi.Store.
+func (s *EnvelopeService) CheckHoldChange(ctx context.Context, key ids.EnvelopeKey) error {
+	_, err := s.submitCustodyOperation(ctx, key, &shard.Operation{Custody: &shard.CustodyRequest{}, IsDryRun: true})
+	return err
 }
 
 // PlaceHold implements storeapi.Store.

@@ -74,13 +74,21 @@ func (s *Service) RestoreTenantPolicy(ctx context.Context, tenant ids.Tenant, po
 	return s.JoinTenantPolicy(ctx, tenant, change)
 }
 
+// CheckChangeAvailable returns an error if this node knows that no policy can change now.
+func (s *Service) CheckChangeAvailable() error {
+	if s.options.IsPeerSiteGone() {
+		return problem.Unavailablef(problem.ReasonPeerUnreachable, "the other site cannot confirm the policy")
+	}
+	return s.options.CheckServing()
+}
+
 // JoinTenantPolicy adds the placements and releases of policy to every shard of both sites, and returns the result.
 func (s *Service) JoinTenantPolicy(ctx context.Context, tenant ids.Tenant, policy *custody.Policy) (*custody.Policy, error) {
 	if !policy.IsValid() {
 		return nil, problem.Errorf(problem.InvalidRequest, "the policy of tenant %x is malformed", tenant)
 	}
-	if s.options.IsPeerSiteGone() {
-		return nil, problem.Unavailablef(problem.ReasonPeerUnreachable, "the other site cannot confirm the policy")
+	if err := s.CheckChangeAvailable(); err != nil {
+		return nil, err
 	}
 	subject := shard.GetTenantSubject(tenant)
 	results, err := s.submitToAllShards(ctx, &shard.Operation{

@@ -171,12 +171,13 @@ func (c *Client) UploadFile(ctx context.Context, key ids.EnvelopeKey, hash ids.H
 }
 
 // RestoreRecord never returns backupapi.Missing. It prefers the origin, which is the home of a restored envelope.
-func (c *Client) RestoreRecord(ctx context.Context, record *backupapi.Record) (backupapi.Relation, error) {
+func (c *Client) RestoreRecord(ctx context.Context, record *backupapi.Record, signature string) (backupapi.Relation, error) {
 	encoded, err := record.MarshalVT()
 	if err != nil {
 		return "", err
 	}
-	comparison, err := exchangeJSON[backupapi.Comparison](ctx, c, request{path: getEnvelopePath(record.GetKey()), body: newBody(encoded), site: record.GetKey().GetOrigin()})
+	path := getEnvelopePath(record.GetKey()) + "?" + backupapi.SignatureParameter + "=" + signature
+	comparison, err := exchangeJSON[backupapi.Comparison](ctx, c, request{path: path, body: newBody(encoded), site: record.GetKey().GetOrigin()})
 	return comparison.Relation, err
 }
 
