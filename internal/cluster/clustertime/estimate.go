@@ -75,10 +75,14 @@ func (r *round) chooseTime() (time.Duration, bool) {
 			return findMedian(votes).earliest, true
 		}
 	}
-	// The most precise clock within the median's bounds is usually this process's own.
+	return findPreciseMedian(votes), true
+}
+
+// findPreciseMedian returns the most precise clock within the median's bounds, which is usually this process's own.
+func findPreciseMedian(votes []sample) time.Duration {
 	median := findMedian(votes)
 	candidates := slices.DeleteFunc(slices.Clone(votes), func(s sample) bool { return s.earliest < median.earliest || s.earliest > median.latest })
-	return slices.MinFunc(candidates, func(a, b sample) int { return cmp.Compare(a.latest-a.earliest, b.latest-b.earliest) }).earliest, true
+	return slices.MinFunc(candidates, func(a, b sample) int { return cmp.Compare(a.latest-a.earliest, b.latest-b.earliest) }).earliest
 }
 
 // estimate is the result of a round.
@@ -88,8 +92,9 @@ type estimate struct {
 	agreed time.Duration
 	// disputedLead is the length of a suspension that only one process has measured, or that a site and the witness contradict. agreed does not include it.
 	disputedLead time.Duration
-	// isAfterSuspension is the field of clockReport.
-	isAfterSuspension bool
+	// isAfterSuspension and isConfirmed are the fields of clockReport.
+	isAfterSuspension, isConfirmed bool
+	dispute                        dispute
 }
 
 func (e *estimate) getTime(now clock.Reading) time.Duration {

@@ -15,6 +15,7 @@ const (
 	fieldUptime
 	fieldProcessID
 	fieldIsAfterSuspension
+	fieldIsConfirmed
 	fieldCount
 )
 
@@ -30,6 +31,9 @@ func (r *clockReport) encodeReply() (reply []byte) {
 	}
 	if r.isAfterSuspension {
 		fields[fieldIsAfterSuspension] = 1
+	}
+	if r.isConfirmed {
+		fields[fieldIsConfirmed] = 1
 	}
 	for _, field := range fields {
 		reply = binary.BigEndian.AppendUint64(reply, field)
@@ -53,6 +57,7 @@ func decodeReply(node ids.NodeID, reply []byte, elapsed time.Duration) *clockRep
 	report := &clockReport{node: node, processID: fields[fieldProcessID], wall: getSample(fieldWall), uptime: getSample(fieldUptime)}
 	if fields[fieldAgreed] != 0 {
 		report.agreed, report.isAfterSuspension = new(getSample(fieldAgreed)), fields[fieldIsAfterSuspension] != 0
+		report.isConfirmed = fields[fieldIsConfirmed] != 0
 	}
 	return report
 }

@@ -22,6 +22,8 @@ type clockReport struct {
 	agreed *sample
 	// isAfterSuspension means that agreed includes a suspension which the process's wall clock has missed.
 	isAfterSuspension bool
+	// isConfirmed means that agreed continues a time which the wall clocks of two locations have shown.
+	isConfirmed bool
 }
 
 // baseline is a report, with the time of its round.

@@ -47,7 +47,8 @@ func (f *detectorFixture) requireRounds(names string, expectedOffset, expectedDi
 			reports = append(reports, *decodeReply(node, sent.encodeReply(), 0))
 		}
 		reports[0].agreed = new(newExactSample(f.now + f.agreedOffset))
-		chosen, _ := newRound(reports).chooseTime()
+		reports[0].isConfirmed = true
+		chosen, _, _ := decideTime(reports)
 		agreed, disputedLead := f.detector.correctTime(reports, chosen, f.now+f.agreedOffset)
 		f.agreedOffset = agreed - f.now
 		require.Equal(f.t, expectedOffset, f.agreedOffset)

@@ -93,9 +93,10 @@ func (s *expiryScanner) expireEnvelopes() {
 	})
 }
 
-// planExpiryScan returns the agreed time if a scan is due, and otherwise arranges a Flush for it.
+// planExpiryScan returns the earliest possible time if a scan is due, and otherwise arranges a Flush for it.
 func (s *expiryScanner) planExpiryScan() (now int64, isDue bool) {
 	now, isCertain := s.evaluator.readStepTime()
+	now, _ = s.machine.options.Clocks.getTimeBounds(now)
 	delay := min(max(s.nextScanTime-now, 0), expiryHorizon.Microseconds())
 	return now, isCertain && s.isDue(s.now.Add(time.Duration(delay)*time.Microsecond))
 }
