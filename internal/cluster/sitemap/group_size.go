@@ -16,14 +16,22 @@ func (m *Manager) allowsLargeShards() bool {
 	return m.options.Transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules)
 }
 
-// countActiveMembers counts the members that are not being decommissioned, whether or not they are up.
-func (r *MapRecord) countActiveMembers() (count int) {
-	for _, member := range r.Members {
+// listActiveMembers returns the members that are not being decommissioned, whether or not they are up. r may be nil.
+func (r *MapRecord) listActiveMembers() (nodes []ids.NodeID) {
+	for _, member := range r.GetMembers() {
 		if !member.IsDecommissioning {
-			count++
+			nodes = append(nodes, ids.NodeID(member.Node))
 		}
 	}
-	return count
+	return nodes
+}
+
+func (r *MapRecord) countShardReplicas() map[ids.NodeID]int {
+	replicaCounts := map[ids.NodeID]int{}
+	for _, node := range slices.Concat(getTargetLists(r.Shards)...) {
+		replicaCounts[node]++
+	}
+	return replicaCounts
 }
 
 // changeRaftGroups starts the next changes of the groups' sizes and nodes. Growth precedes every move but an eviction, so that
@@ -31,7 +39,7 @@ func (r *MapRecord) countActiveMembers() (count int) {
 func changeRaftGroups(record *MapRecord, site placement.Site, upNodes []ids.NodeID, allowsGrowth bool) (hasChanged bool) {
 	mayEvict := len(site.Failed)+len(site.Leaving) > 0
 	return slices.Contains([]bool{
-		shrinkGroups(record),
+		shrinkGroups(record, site),
 		allowsGrowth && !mayEvict && growGroups(record, site, upNodes),
 		moveRaftReplicas(record, site, upNodes),
 		allowsGrowth && mayEvict && growGroups(record, site, upNodes),
@@ -39,16 +47,14 @@ func changeRaftGroups(record *MapRecord, site placement.Site, upNodes []ids.Node
 }
 
 // growGroups adds a learner to groups that are smaller than the site allows. It waits for a settled site,
-// so that the nodes of every failure domain are candidates.
+// so that the nodes of every failure domain are candidates, and for enough of them to finish the growth.
 func growGroups(record *MapRecord, site placement.Site, upNodes []ids.NodeID) (hasChanged bool) {
-	if !site.IsSettled() {
+	topology, members, candidates := site.Topology, record.listActiveMembers(), site.ListCandidatesWithSpace()
+	size := topology.ChooseGroupSize(members)
+	if !site.IsSettled() || len(candidates) < size || topology.CanAvoidHostQuorum(members, size) && !topology.CanAvoidHostQuorum(candidates, size) {
 		return false
 	}
-	replicaCounts := map[ids.NodeID]int{}
-	for _, node := range slices.Concat(getTargetLists(record.Shards)...) {
-		replicaCounts[node]++
-	}
-	size, limit, candidates := placement.GetGroupSize(record.countActiveMembers()), countAllowedMoves(record, upNodes), site.ListCandidatesWithSpace()
+	replicaCounts, limit := record.countShardReplicas(), countAllowedMoves(record, upNodes)
 	for _, group := range record.iterateGroups() {
 		nodes := group.getTargetNodes()
 		if limit <= 0 || len(nodes) >= size || group.State != GroupState_GROUP_STATE_STABLE || !areAllIn(nodes, candidates) {
@@ -64,15 +70,26 @@ func growGroups(record *MapRecord, site placement.Site, upNodes []ids.NodeID) (h
 	return hasChanged
 }
 
-// shrinkGroups removes the replica of a decommissioned node only if no remaining member could take it.
-func shrinkGroups(record *MapRecord) (hasChanged bool) {
-	memberCount := max(record.countActiveMembers(), placement.SmallGroupSize)
+// shrinkGroups removes a replica from groups that are larger than the site allows: an evicted one, or else any while all are up.
+// A group that would lose a failure domain by that waits for a move.
+func shrinkGroups(record *MapRecord, site placement.Site) (hasChanged bool) {
+	topology, members, replicaCounts := site.Topology, record.listActiveMembers(), record.countShardReplicas()
+	size := max(topology.ChooseGroupSize(members), placement.SmallGroupSize)
+	siteRackCount, siteHostCount := topology.CountUsableDomains(members)
 	for _, group := range record.iterateGroups() {
-		if len(group.Replicas) <= memberCount || group.State != GroupState_GROUP_STATE_STABLE {
+		nodes := group.getTargetNodes()
+		if len(nodes) <= size || group.State != GroupState_GROUP_STATE_STABLE {
 			continue
 		}
-		index := slices.IndexFunc(group.getTargetNodes(), func(node ids.NodeID) bool { return record.findMember(node).GetIsDecommissioning() })
+		groupRackCount, _ := topology.CountUsableDomains(nodes)
+		index := placement.ChooseSurplusReplica(topology, nodes, func(node ids.NodeID) bool {
+			others := slices.DeleteFunc(slices.Clone(nodes), func(other ids.NodeID) bool { return other == node })
+			rackCount, hostCount := topology.CountUsableDomains(others)
+			keepsDomains := hostCount >= siteHostCount && rackCount >= min(groupRackCount, siteRackCount)
+			return (site.IsEvicted(node) || areAllIn(nodes, site.Candidates)) && (keepsDomains || slices.Contains(site.HostLossAllowed, node) && countNodesIn(site.Candidates, nodes) == len(site.Candidates))
+		}, replicaCounts)
 		if index >= 0 {
+			replicaCounts[nodes[index]]--
 			group.Departing = append(group.Departing, group.Replicas[index])
 			group.Replicas = slices.Delete(group.Replicas, index, index+1)
 			group.State, hasChanged = GroupState_GROUP_STATE_RECONFIGURING, true

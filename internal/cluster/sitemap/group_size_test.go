@@ -62,12 +62,12 @@ func TestNewAndGrownSitesHaveAtMostTwoOfFiveReplicasInARack(t *testing.T) {
 	})
 }
 
-func TestGroupShrinksOnlyIfADecommissionLeavesTooFewNodes(t *testing.T) {
-	record := newInitialMap(newTestRoster(newTestTopology(7)), 12, placement.LargeGroupSize, nil, testBootstrapID, 1)
+func TestGroupShrinksOnlyIfADecommissionLeavesFewerThanSevenNodes(t *testing.T) {
+	record := newInitialMap(newTestRoster(newTestTopology(8)), 12, placement.LargeGroupSize, nil, testBootstrapID, 1)
 	settleRaftGroups(t, record, 1, 2, 3)
 	requireGroupSize(t, record, 5)
-	for index, expected := range []int{5, 5, 4, 3} {
-		node := ids.NodeID(7 - index)
+	for index, expected := range []int{5, 3, 3, 3, 3} {
+		node := ids.NodeID(8 - index)
 		require.NoError(t, record.startDecommission(node, true))
 		settleRaftGroups(t, record)
 		requireGroupSize(t, record, expected)

@@ -44,6 +44,7 @@ func newInitialMap(roster *membership.Roster, shardCount, maxShardSize int, stor
 	if len(topology) < placement.SmallGroupSize {
 		topology = record.getTopology()
 	}
+	addThirdHost(topology, record.getTopology())
 	record.MapGroup = newGroup(record.Version, chooseMapGroupNodes(topology))
 	for _, nodes := range placement.GetInitialShardNodes(topology, shardCount, maxShardSize) {
 		record.Shards = append(record.Shards, newGroup(record.Version, nodes))
@@ -54,8 +55,19 @@ func newInitialMap(roster *membership.Roster, shardCount, maxShardSize int, stor
 	return record
 }
 
+// addThirdHost adds a node of members to a topology of two hosts, in which one host would have the majority of each group.
+func addThirdHost(topology, members placement.Topology) {
+	nodes := placement.GetSortedNodes(topology)
+	for _, node := range placement.GetSortedNodes(members) {
+		if members.CountHosts(nodes) == placement.SmallGroupSize-1 && members.CountHosts(append(slices.Clip(nodes), node)) == placement.SmallGroupSize {
+			topology[node] = members[node]
+			return
+		}
+	}
+}
+
 func chooseMapGroupNodes(topology placement.Topology) (chosen []ids.NodeID) {
-	for range placement.GetGroupSize(len(topology)) {
+	for range topology.ChooseGroupSize(placement.GetSortedNodes(topology)) {
 		chosen = append(chosen, placement.ChooseAdditionalNode(topology, chosen, placement.GetSortedNodes(topology), nil))
 	}
 	return chosen

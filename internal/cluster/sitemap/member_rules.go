@@ -11,6 +11,8 @@ import (
 	"serafin.example/store/internal/domain/placement"
 )
 
+const adviceToAddNode = "start the nodes that are down, add a node"
+
 func newMemberRecord(node config.Node) *MemberRecord {
 	return &MemberRecord{Node: uint32(node.ID), Rack: node.Rack, ApiAddress: node.APIAddress, PeerAddress: node.PeerAddress, RemoteAddress: node.RemoteAddress}
 }
@@ -80,11 +82,14 @@ func (r *MapRecord) adoptRoster(roster membership.Roster) (hasChanged bool) {
 	return true
 }
 
-// startDecommission removes an invited node at once, and has no effect on a removed one.
-func (r *MapRecord) startDecommission(node ids.NodeID, isRackLossAllowed bool) error {
+// startDecommission removes an invited node at once, and has no effect on a removed one. downNodes count as no failure domain.
+func (r *MapRecord) startDecommission(node ids.NodeID, isRackLossAllowed bool, downNodes ...ids.NodeID) error {
 	member := r.findMember(node)
 	switch {
-	case slices.Contains(r.RemovedNodes, uint32(node)), member.GetIsDecommissioning():
+	case slices.Contains(r.RemovedNodes, uint32(node)):
+		return nil
+	case member.GetIsDecommissioning():
+		member.IsRackLossAllowed = member.IsRackLossAllowed || isRackLossAllowed
 		return nil
 	case findNode(r.Invited, node) != nil:
 		r.removeNode(node)
@@ -92,31 +97,36 @@ func (r *MapRecord) startDecommission(node ids.NodeID, isRackLossAllowed bool) e
 	case member == nil:
 		return newUnknownNodeError(node)
 	}
-	var remaining []ids.NodeID
-	for _, other := range r.Members {
-		if other != member && !other.IsDecommissioning {
-			remaining = append(remaining, ids.NodeID(other.Node))
-		}
-	}
+	remaining := slices.DeleteFunc(r.listActiveMembers(), func(other ids.NodeID) bool { return other == node })
 	if len(remaining) < config.MinNodesPerSite {
 		return problem.Errorf(problem.InvalidTransition, "without node %s, site %s would have %d active nodes, but needs at least %d",
 			node, node.GetSite(), len(remaining), config.MinNodesPerSite)
 	}
+	if !isRackLossAllowed {
+		if err := r.checkDomainsRemain(node, slices.DeleteFunc(remaining, func(other ids.NodeID) bool { return slices.Contains(downNodes, other) })); err != nil {
+			return err
+		}
+	}
+	member.IsDecommissioning, member.IsRackLossAllowed = true, isRackLossAllowed
+	return nil
+}
+
+// checkDomainsRemain fails if the nodes of running have fewer usable hosts or racks without node.
+func (r *MapRecord) checkDomainsRemain(node ids.NodeID, running []ids.NodeID) error {
 	topology := r.getTopology()
-	rackCountBefore, hostCountBefore := topology.CountUsableDomains(append(slices.Clip(remaining), node))
-	switch rackCount, hostCount := topology.CountUsableDomains(remaining); {
-	case isRackLossAllowed:
+	rackCountBefore, hostCountBefore := topology.CountUsableDomains(append(slices.Clip(running), node))
+	switch rackCount, hostCount := topology.CountUsableDomains(running); {
 	case hostCount < hostCountBefore:
 		return problem.Errorf(problem.InvalidTransition,
-			"node %s is the last active node on host %s, so replicas would be spread over %d hosts instead of %d; add a node on another host, or allow the rack loss",
-			node, topology[node].Host, hostCount, hostCountBefore)
+			"node %s is the last active node on host %s, so replicas would be spread over %d hosts instead of %d; %s on another host, or allow the rack loss",
+			node, topology[node].Host, hostCount, hostCountBefore, adviceToAddNode)
 	case rackCount < rackCountBefore:
 		return problem.Errorf(problem.InvalidTransition,
-			"node %s is the last active node in rack %q, so replicas would be spread over %d racks instead of %d; add a node in another rack, or allow the rack loss",
-			node, topology[node].Rack, rackCount, rackCountBefore)
+			"node %s is the last active node in rack %q, so replicas would be spread over %d racks instead of %d; %s in another rack, or allow the rack loss",
+			node, topology[node].Rack, rackCount, rackCountBefore, adviceToAddNode)
+	default:
+		return nil
 	}
-	member.IsDecommissioning = true
-	return nil
 }
 
 func (r *MapRecord) cancelDecommission(node ids.NodeID) error {
@@ -124,7 +134,7 @@ func (r *MapRecord) cancelDecommission(node ids.NodeID) error {
 	if member == nil {
 		return newUnknownNodeError(node)
 	}
-	member.IsDecommissioning, member.AreFilesGivenUp = false, false
+	member.IsDecommissioning, member.AreFilesGivenUp, member.IsRackLossAllowed = false, false, false
 	return nil
 }
 

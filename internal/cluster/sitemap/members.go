@@ -3,7 +3,9 @@ package sitemap
 import (
 	"context"
 	"slices"
+	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cluster/config"
@@ -49,11 +51,21 @@ func (m *Manager) AddNode(ctx context.Context, node config.Node) error {
 	return m.changeMembers(ctx, "add node "+node.ID.String(), func(successor *MapRecord) error { return successor.inviteNode(node) })
 }
 
+// stallTimeout is how long a decommission waits for a node that may only have stalled.
+const stallTimeout = 500 * time.Millisecond
+
 // StartDecommission starts to move all replicas away from node, which is removed once it has none.
 // A refusal is a *problem.Error.
 func (m *Manager) StartDecommission(ctx context.Context, node ids.NodeID, isRackLossAllowed bool) error {
+	downNodes := slices.DeleteFunc(m.cache.getRecord().listActiveMembers(), func(other ids.NodeID) bool { return other == node || m.isUp(other) })
+	if len(downNodes) > 0 && !isRackLossAllowed {
+		if err := clock.Sleep(ctx, stallTimeout); err != nil {
+			return err
+		}
+		downNodes = slices.DeleteFunc(downNodes, m.isUp)
+	}
 	return m.changeMembers(ctx, "decommission node "+node.String(), func(successor *MapRecord) error {
-		return successor.startDecommission(node, isRackLossAllowed)
+		return successor.startDecommission(node, isRackLossAllowed, downNodes...)
 	})
 }
 

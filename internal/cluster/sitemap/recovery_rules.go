@@ -56,14 +56,18 @@ func (input repairInput) canRecreateGroup(id multiraft.GroupID) bool {
 	return isDeleted(up, input.states[id]) && (input.isRecoveryRequested || input.blocksDecommission(group) || isMajority(len(up.Replicas), len(group.getNodes())))
 }
 
-// chooseRecreatedNodes replaces the nodes that are down, as far as the site has others.
+// chooseRecreatedNodes replaces the nodes that are down, as far as the site has others. A host gets a majority only if the group has none otherwise.
 func (input repairInput) chooseRecreatedNodes(group *GroupRecord) []ids.NodeID {
 	nodes, site := group.getTargetNodes(), input.getSite()
 	for index, node := range nodes {
 		if slices.Contains(input.upNodes, node) {
 			continue
 		}
-		if substitute := placement.ChooseAdditionalNode(site.Topology, nodes, site.Candidates, nil); substitute != 0 {
+		candidates := slices.DeleteFunc(slices.Clone(site.Candidates), func(candidate ids.NodeID) bool {
+			return isMajority(countNodesIn(nodes, input.upNodes), len(nodes)) &&
+				site.Topology.HasQuorumOnOneHost(slices.Replace(slices.Clone(nodes), index, index+1, candidate), len(nodes)/2+1)
+		})
+		if substitute := placement.ChooseAdditionalNode(site.Topology, nodes, candidates, nil); substitute != 0 {
 			nodes[index] = substitute
 		}
 	}

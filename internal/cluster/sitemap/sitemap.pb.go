@@ -441,9 +441,11 @@ type MemberRecord struct {
 	// A move has completed without copying from this node. It ends with a clean audit after the node's return.
 	HasUncopiedFiles bool `protobuf:"varint,13,opt,name=has_uncopied_files,json=hasUncopiedFiles,proto3" json:"has_uncopied_files,omitempty"`
 	// A bitmap of the file groups that do not list this node, and of which it may have the only copies.
-	StrayGroups   []byte `protobuf:"bytes,14,opt,name=stray_groups,json=strayGroups,proto3" json:"stray_groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StrayGroups []byte `protobuf:"bytes,14,opt,name=stray_groups,json=strayGroups,proto3" json:"stray_groups,omitempty"`
+	// The operator has allowed the decommission to leave the replicas on fewer racks or hosts.
+	IsRackLossAllowed bool `protobuf:"varint,40,opt,name=is_rack_loss_allowed,json=isRackLossAllowed,proto3" json:"is_rack_loss_allowed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MemberRecord) Reset() {
@@ -544,6 +546,13 @@ func (x *MemberRecord) GetStrayGroups() []byte {
 		return x.StrayGroups
 	}
 	return nil
+}
+
+func (x *MemberRecord) GetIsRackLossAllowed() bool {
+	if x != nil {
+		return x.IsRackLossAllowed
+	}
+	return false
 }
 
 // GroupRecord is the target configuration of a Raft group. A replica is listed only while its disk
@@ -1908,7 +1917,7 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"generation\x12\x1a\n" +
 	"\bendpoint\x18\n" +
 	" \x01(\tR\bendpoint\x12/\n" +
-	"\x14move_time_unix_micro\x18\v \x01(\x03R\x11moveTimeUnixMicro\"\xf5\x02\n" +
+	"\x14move_time_unix_micro\x18\v \x01(\x03R\x11moveTimeUnixMicro\"\xa6\x03\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x12\n" +
@@ -1920,7 +1929,8 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x12is_decommissioning\x18\a \x01(\bR\x11isDecommissioning\x12+\n" +
 	"\x12are_files_given_up\x18\f \x01(\bR\x0fareFilesGivenUp\x12,\n" +
 	"\x12has_uncopied_files\x18\r \x01(\bR\x10hasUncopiedFiles\x12!\n" +
-	"\fstray_groups\x18\x0e \x01(\fR\vstrayGroupsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\x94\x04\n" +
+	"\fstray_groups\x18\x0e \x01(\fR\vstrayGroups\x12/\n" +
+	"\x14is_rack_loss_allowed\x18( \x01(\bR\x11isRackLossAllowedJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\x94\x04\n" +
 	"\vGroupRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -370,6 +370,18 @@ func (m *MemberRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRackLossAllowed {
+		i--
+		if m.IsRackLossAllowed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.StrayGroups) > 0 {
 		i -= len(m.StrayGroups)
 		copy(dAtA[i:], m.StrayGroups)
@@ -2018,6 +2030,9 @@ func (m *MemberRecord) SizeVT() (n int) {
 	l = len(m.StrayGroups)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRackLossAllowed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3719,6 +3734,26 @@ func (m *MemberRecord) UnmarshalVT(dAtA []byte) error {
 				m.StrayGroups = []byte{}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRackLossAllowed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRackLossAllowed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

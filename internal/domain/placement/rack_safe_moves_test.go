@@ -31,7 +31,7 @@ func TestMostMovesOfFiveReplicasSurviveTheLossOfOneOfThreeRacks(t *testing.T) {
 		groups := GetInitialShardNodes(newTopology(ids.SiteA, nodeCount, 3), 256, LargeGroupSize)
 		grown := newSettledSite(newTopology(ids.SiteA, nodeCount+1, 3))
 		leaving := grown.Candidates[:1]
-		shrunk := Site{Topology: grown.Topology, Candidates: grown.Candidates[1:], Leaving: leaving, Decommissioning: leaving}
+		shrunk := Site{Topology: grown.Topology, Candidates: grown.Candidates[1:], Leaving: leaving}
 		for _, site := range []Site{grown, shrunk} {
 			exposedCount, moveCount := countExposedMoves(site, groups)
 			exposedTotal, moveTotal = exposedTotal+exposedCount, moveTotal+moveCount

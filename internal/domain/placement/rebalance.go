@@ -15,8 +15,8 @@ type Site struct {
 	// Failed nodes have been down for too long, and Leaving nodes are being decommissioned. Both are
 	// evicted: they must give up their replicas. No node is in two lists.
 	Failed, Leaving []ids.NodeID
-	// Decommissioning holds Leaving, and the Failed nodes that are being decommissioned.
-	Decommissioning []ids.NodeID
+	// HostLossAllowed holds the evicted nodes whose decommission may leave the replicas on fewer hosts.
+	HostLossAllowed []ids.NodeID
 	// Full nodes have no space for files. They receive a replica only in an eviction that has no other candidate.
 	Full []ids.NodeID
 }
@@ -51,7 +51,7 @@ type Move struct {
 //
 // Evictions come first, from failed nodes before leaving ones. In a settled site, moves that separate replicas by rack and host follow, and then
 // moves from the fullest to the emptiest nodes. Only an eviction can put more replicas in one rack or on one host,
-// and only a decommission can give a host a majority. Moves during which a group survives the loss of any rack are preferred.
+// and only that of a node in HostLossAllowed can give a host a majority. Moves during which a group survives the loss of any rack are preferred.
 func PlanMoves(site Site, groups [][]ids.NodeID, isMovable func(group int) bool, limit int) []Move {
 	p := &planner{site: site, groups: groups, limit: limit, replicaCounts: map[ids.NodeID]int{}, movableGroups: map[ids.NodeID][]int{}}
 	p.isOpen = make([]bool, len(groups))
@@ -111,7 +111,8 @@ func (p *planner) chooseSuccessor(group, index int) ids.NodeID {
 	topology, current, others := p.site.Topology, p.groups[group][index], p.getOtherReplicas(group, index)
 	// A host with a majority could acknowledge a write alone, which is worse than a replica that stays down.
 	maxOthersOnHost := max(topology.getOverlap(current, others).sameHostCount, len(p.groups[group])/2-1)
-	if slices.Contains(p.site.Decommissioning, current) {
+	hasHostMajority := topology.HasQuorumOnOneHost(p.groups[group], len(p.groups[group])/2+1)
+	if slices.Contains(p.site.HostLossAllowed, current) || hasHostMajority && p.site.IsEvicted(current) {
 		maxOthersOnHost = len(others)
 	}
 	chooseAmong := func(candidates []ids.NodeID) ids.NodeID {

@@ -70,6 +70,27 @@ func (t Topology) HasQuorumOnOneHost(group []ids.NodeID, quorumSize int) bool {
 	return false
 }
 
+// CanAvoidHostQuorum reports whether groupSize replicas fit on nodes with less than half of them on any host.
+func (t Topology) CanAvoidHostQuorum(nodes []ids.NodeID, groupSize int) bool {
+	capacity := 0
+	for _, hostNodes := range partitionNodes(nodes, t.getHost) {
+		capacity += min(len(hostNodes), (groupSize-1)/2)
+	}
+	return capacity >= groupSize
+}
+
+// ChooseGroupSize is GetGroupSize for a site of nodes, unless only a large group would give one host a majority.
+func (t Topology) ChooseGroupSize(nodes []ids.NodeID) int {
+	size := GetGroupSize(len(nodes))
+	if !t.CanAvoidHostQuorum(nodes, size) && t.CanAvoidHostQuorum(nodes, SmallGroupSize) {
+		return SmallGroupSize
+	}
+	return size
+}
+
+// CountHosts returns the number of hosts of nodes.
+func (t Topology) CountHosts(nodes []ids.NodeID) int { return len(partitionNodes(nodes, t.getHost)) }
+
 // HasHalfInOneRack reports whether at least half of the nodes of group share a rack.
 func (t Topology) HasHalfInOneRack(group []ids.NodeID) bool {
 	return slices.ContainsFunc(partitionNodes(group, t.getRack), func(nodes []ids.NodeID) bool { return 2*len(nodes) >= len(group) })

@@ -70,7 +70,7 @@ func TestOnlyDecommissionGivesAHostAMajority(t *testing.T) {
 		require.Equal(t, []Move{{Node: 3}}, PlanMoves(site, groups, isAlwaysMovable, 1))
 		site.Failed, site.Candidates = []ids.NodeID{1, 2, 3}, site.Candidates[1:]
 		require.Empty(t, PlanMoves(site, groups, isAlwaysMovable, 1))
-		site.Decommissioning = []ids.NodeID{1}
+		site.HostLossAllowed = []ids.NodeID{1}
 		require.Len(t, PlanMoves(site, groups, isAlwaysMovable, 1), 1)
 	}
 }

@@ -83,6 +83,7 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 	})
 	report.FilesStored, report.FilesLost, report.UnderReplicated = status.FilesStored, status.FilesLost, status.UnderReplicated
 	report.UncoveredFileGroups, report.SingleHostGroups, report.SingleRackGroups = own.UncoveredFileGroups, own.SingleHostGroups, own.SingleRackGroups
+	report.TwoHostGroups = own.TwoHostGroups
 	report.unwritableFileGroups = own.UnwritableFileGroups
 	report.MovingShards, report.MovingFileGroups, report.GCRoundsCompleted = own.MovingShards, own.MovingFileGroups, own.GCRoundsCompleted
 	if report.State == storeapi.CatchingUp {

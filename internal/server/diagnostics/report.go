@@ -63,6 +63,8 @@ type SiteReport struct {
 	SingleHostGroups int `json:"single_host_groups"`
 	// SingleRackGroups counts the Raft groups that have no majority without one of three or more racks.
 	SingleRackGroups int `json:"single_rack_groups"`
+	// TwoHostGroups counts the groups of five that have no majority without two of five or more hosts.
+	TwoHostGroups int `json:"two_host_groups"`
 	// Audit is nil while the site map has no leader.
 	Audit *audit.Status `json:"audit,omitempty"`
 	// Erasure is nil if all purges are erased.

@@ -60,6 +60,7 @@ type siteSample struct {
 	UnwritableFileGroups           int
 	SingleRackGroups               int
 	SingleHostGroups               int
+	TwoHostGroups                  int
 	GCRoundsCompleted              uint64
 	// UnresponsiveNodes answer heartbeats, but sent no sample. DownNodeCount counts the other nodes without one.
 	UnresponsiveNodes []ids.NodeID
@@ -149,6 +150,7 @@ func (s *Service) sampleSite() *siteSample {
 	}
 	sample.MovingShards, sample.MovingFileGroups = siteMap.CountMoves()
 	sample.SingleHostGroups, sample.SingleRackGroups = siteMap.CountSingleHostGroups(), siteMap.CountSingleRackGroups()
+	sample.TwoHostGroups = siteMap.CountTwoHostGroups()
 	sample.UnwritableFileGroups = siteMap.CountUnwritableFileGroups(s.options.Liveness.IsUp)
 	sample.UncoveredFileGroups = <-uncoveredCounts
 	return sample
