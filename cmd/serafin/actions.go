@@ -46,8 +46,10 @@ func newActionCommand(actionType client.StepType, usage, summary string, checkAr
 	request := client.ActionRequest{Type: actionType}
 	command := &cobra.Command{Use: string(actionType) + " " + usage, Short: summary, Args: checkArguments}
 	hasParty := actionType != client.StepVoid && actionType != client.StepSeal
+	isPartyID := false
 	if hasParty {
 		command.Long = summary + ". PARTY is a party's id or email address."
+		command.Flags().BoolVar(&isPartyID, "by-id", false, "take PARTY as an id even if it looks like an address")
 	}
 	filePaths := command.Flags().StringArray("file", nil, "attach the file at `PATH`")
 	replacedFiles := command.Flags().StringArray("replaces", nil,
@@ -74,7 +76,7 @@ func newActionCommand(actionType client.StepType, usage, summary string, checkAr
 		case client.StepSeal:
 			*filePaths = slices.Concat(arguments[1:], *filePaths)
 		}
-		return session.ApplyAction(ctx, arguments[0], request, *filePaths, *replacedFiles)
+		return session.ApplyAction(ctx, arguments[0], request, isPartyID, *filePaths, *replacedFiles)
 	})
 	command.ValidArgsFunction = newEnvelopeCompleter(connection, client.StatusSent, hasParty)
 	if actionType == client.StepSeal {

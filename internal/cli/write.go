@@ -116,8 +116,8 @@ func (s Session) SendEnvelope(ctx context.Context, options EnvelopeOptions) erro
 	return s.printReceipt(receipt, request.IncludesRecord, err)
 }
 
-// ApplyAction appends an action with the files at filePaths. request.PartyID may be a party's email address.
-func (s Session) ApplyAction(ctx context.Context, envelopeID string, request client.ActionRequest, filePaths, replacedFiles []string) error {
+// ApplyAction appends an action with the files at filePaths. request.PartyID may be a party's email address, unless isPartyID is set.
+func (s Session) ApplyAction(ctx context.Context, envelopeID string, request client.ActionRequest, isPartyID bool, filePaths, replacedFiles []string) error {
 	attachments, err := openFiles(filePaths)
 	if err != nil {
 		return err
@@ -128,7 +128,7 @@ func (s Session) ApplyAction(ctx context.Context, envelopeID string, request cli
 		return err
 	}
 	applyAction := s.Client.ApplyAction
-	if strings.Contains(request.PartyID, "@") {
+	if !isPartyID && strings.Contains(request.PartyID, "@") {
 		applyAction = s.applyActionByAddress
 	}
 	receipt, err := applyAction(ctx, envelopeID, request)
@@ -212,41 +212,53 @@ func newConflict(code client.Code, format string, arguments ...any) error {
 	return &client.Problem{Status: http.StatusConflict, Code: code, Detail: fmt.Sprintf(format, arguments...)}
 }
 
+// recordedParty is a party at one version of its envelope.
+type recordedParty struct {
+	client.Party
+	isReassigned bool
+}
+
 // getPartiesBeforeAction returns the parties as the action with idempotencyKey found them, so that its repeat names
 // the same party. If the record has no such action, they are the current parties.
-func getPartiesBeforeAction(record *client.Record, idempotencyKey string) (parties []client.Party) {
+func getPartiesBeforeAction(record *client.Record, idempotencyKey string) (parties []recordedParty) {
 	for _, step := range record.Steps {
 		switch {
 		case step.Type == client.StepCreate:
-			parties = slices.Clone(step.Parties)
+			for _, party := range step.Parties {
+				parties = append(parties, recordedParty{Party: party})
+			}
 		case idempotencyKey != "" && step.IdempotencyKey == idempotencyKey:
 			return parties
 		case step.Type == client.StepReassign:
-			if index := slices.IndexFunc(parties, func(party client.Party) bool { return party.ID == step.PartyID }); index >= 0 {
-				parties[index].Name, parties[index].Email = step.Name, step.Email
+			if index := slices.IndexFunc(parties, func(party recordedParty) bool { return party.ID == step.PartyID }); index >= 0 {
+				parties[index].Name, parties[index].Email, parties[index].isReassigned = step.Name, step.Email, true
 			}
 		}
 	}
 	return parties
 }
 
-func findPartyID(parties []client.Party, idOrEmail string) (string, error) {
+// findPartyID takes an argument with "@". It counts as an id only if that cannot be the address of another person.
+func findPartyID(parties []recordedParty, idOrEmail string) (string, error) {
 	var allIDs, matchingIDs []string
+	isOriginalID := false
 	for _, party := range parties {
-		if party.ID == idOrEmail {
-			return party.ID, nil
-		}
+		isOriginalID = isOriginalID || party.ID == idOrEmail && !party.isReassigned
 		if allIDs = append(allIDs, party.ID); strings.EqualFold(party.Email, idOrEmail) {
 			matchingIDs = append(matchingIDs, party.ID)
 		}
 	}
-	switch len(matchingIDs) {
-	case 0:
-		return "", fmt.Errorf("no party has the address %q; the party ids are %q", idOrEmail, allIDs)
-	case 1:
+	switch {
+	case slices.Contains(matchingIDs, idOrEmail), isOriginalID && len(matchingIDs) == 0:
+		return idOrEmail, nil
+	case isOriginalID:
+		return "", fmt.Errorf("%q is the id of one party and the address of the parties %q; pass an id with --by-id", idOrEmail, matchingIDs)
+	case len(matchingIDs) == 0:
+		return "", fmt.Errorf("no party has the address %q; the party ids are %q, and one with \"@\" needs --by-id", idOrEmail, allIDs)
+	case len(matchingIDs) == 1:
 		return matchingIDs[0], nil
 	default:
-		return "", fmt.Errorf("the parties %q all have the address %q; pass one of these ids", matchingIDs, idOrEmail)
+		return "", fmt.Errorf("the parties %q all have the address %q; pass one of these ids, with --by-id if it has \"@\"", matchingIDs, idOrEmail)
 	}
 }
 

@@ -1069,8 +1069,10 @@ type Limits struct {
 	MaxFileCount   uint32                 `protobuf:"varint,4,opt,name=max_file_count,json=maxFileCount,proto3" json:"max_file_count,omitempty"`
 	// A void is valid in STATUS_AWAITING_SEAL.
 	AllowsVoidBeforeSeal bool `protobuf:"varint,510,opt,name=allows_void_before_seal,json=allowsVoidBeforeSeal,proto3" json:"allows_void_before_seal,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A file that is attached again counts under its new name, and is refused in place of a version that has replaced it.
+	TracksReattachedFiles bool `protobuf:"varint,511,opt,name=tracks_reattached_files,json=tracksReattachedFiles,proto3" json:"tracks_reattached_files,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Limits) Reset() {
@@ -1134,6 +1136,13 @@ func (x *Limits) GetMaxFileCount() uint32 {
 func (x *Limits) GetAllowsVoidBeforeSeal() bool {
 	if x != nil {
 		return x.AllowsVoidBeforeSeal
+	}
+	return false
+}
+
+func (x *Limits) GetTracksReattachedFiles() bool {
+	if x != nil {
+		return x.TracksReattachedFiles
 	}
 	return false
 }
@@ -1212,13 +1221,14 @@ const file_internal_domain_envelope_envelope_proto_rawDesc = "" +
 	" \x01(\x0e2\x1d.serafin.envelope.v1.SealModeR\bsealMode\x12 \n" +
 	"\fbulk_send_id\x18\v \x01(\fR\n" +
 	"bulkSendId\x124\n" +
-	"\x06import\x18\xa6\x04 \x01(\v2\x1b.serafin.envelope.v1.ImportR\x06import\"\xda\x01\n" +
+	"\x06import\x18\xa6\x04 \x01(\v2\x1b.serafin.envelope.v1.ImportR\x06import\"\x93\x02\n" +
 	"\x06Limits\x12$\n" +
 	"\x0emax_step_count\x18\x01 \x01(\rR\fmaxStepCount\x12(\n" +
 	"\x10max_view_version\x18\x02 \x01(\rR\x0emaxViewVersion\x12\"\n" +
 	"\rmax_view_size\x18\x03 \x01(\rR\vmaxViewSize\x12$\n" +
 	"\x0emax_file_count\x18\x04 \x01(\rR\fmaxFileCount\x126\n" +
-	"\x17allows_void_before_seal\x18\xfe\x03 \x01(\bR\x14allowsVoidBeforeSeal*\xfd\x01\n" +
+	"\x17allows_void_before_seal\x18\xfe\x03 \x01(\bR\x14allowsVoidBeforeSeal\x127\n" +
+	"\x17tracks_reattached_files\x18\xff\x03 \x01(\bR\x15tracksReattachedFiles*\xfd\x01\n" +
 	"\bStepType\x12\x19\n" +
 	"\x15STEP_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STEP_TYPE_CREATE\x10\x01\x12\x12\n" +

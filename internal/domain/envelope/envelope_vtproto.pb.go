@@ -701,6 +701,18 @@ func (m *Limits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TracksReattachedFiles {
+		i--
+		if m.TracksReattachedFiles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.AllowsVoidBeforeSeal {
 		i--
 		if m.AllowsVoidBeforeSeal {
@@ -1044,6 +1056,9 @@ func (m *Limits) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxFileCount))
 	}
 	if m.AllowsVoidBeforeSeal {
+		n += 3
+	}
+	if m.TracksReattachedFiles {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3082,6 +3097,26 @@ func (m *Limits) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsVoidBeforeSeal = bool(v != 0)
+		case 511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TracksReattachedFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TracksReattachedFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5183,6 +5218,26 @@ func (m *Limits) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowsVoidBeforeSeal = bool(v != 0)
+		case 511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TracksReattachedFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TracksReattachedFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,26 +38,68 @@ func TestOnlyCurrentFilesCanBeReplaced(t *testing.T) {
 		"two successors in a step": {[][]*File{{newFileVersion("lease", 3, 1), newFileVersion("copy", 4, 1)}}, []byte{2, 3, 4}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			create := newCreate(newParty("p1", Role_ROLE_SIGNER, 1))
-			create.Files = []*File{newFileVersion("lease", 1, 0), newFileVersion("annex", 2, 0)}
-			e := newTestEnvelope(t, create)
-			for _, files := range test.steps {
-				e.appendStep(t, &Request{Type: typeView, PartyId: "p1", Files: files})
+			for _, version := range []clusterversion.Version{clusterversion.ExtendedRules, clusterversion.CorrectedRules} {
+				require.Equal(t, test.expectedCurrent, listCurrentFiles(t, newLeaseEnvelope(t, test.steps...), version))
 			}
-			var current []byte
-			for content := byte(1); content < 6; content++ {
-				request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion("photo", 8, 0), newFileVersion("lease", 9, content)}}
-				if err := request.CheckReplacedFiles(e.iterateFiles); err == nil {
-					current = append(current, content)
-				} else {
-					require.Equal(t, problem.VersionConflict, err.Code)
-					require.Contains(t, err.Detail, "files[1].replaces")
-					require.False(t, err.IsPermanent)
-				}
-			}
-			require.Equal(t, test.expectedCurrent, current)
 		})
 	}
+}
+
+// newLeaseEnvelope has the documents 1 and 2, and a view with each of steps.
+func newLeaseEnvelope(t *testing.T, steps ...[]*File) *testEnvelope {
+	create := newCreate(newParty("p1", Role_ROLE_SIGNER, 1))
+	create.Files = []*File{newFileVersion("lease", 1, 0), newFileVersion("annex", 2, 0)}
+	e := newTestEnvelope(t, create)
+	for _, files := range steps {
+		e.appendStep(t, &Request{Type: typeView, PartyId: "p1", Files: files})
+	}
+	return e
+}
+
+func listCurrentFiles(t *testing.T, e *testEnvelope, version clusterversion.Version) (current []byte) {
+	for content := byte(1); content < 6; content++ {
+		request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion("photo", 8, 0), newFileVersion("lease", 9, content)}}
+		if err := e.CheckReplacedFiles(request, NewLimits(version), e.iterateFiles); err == nil {
+			current = append(current, content)
+		} else {
+			require.Equal(t, problem.VersionConflict, err.Code)
+			require.Contains(t, err.Detail, "files[1].replaces")
+			require.False(t, err.IsPermanent)
+		}
+	}
+	return current
+}
+
+func TestReattachedFileCountsUnderItsNameFromCorrectedRules(t *testing.T) {
+	for name, test := range map[string]struct {
+		steps                         [][]*File
+		expectedBefore, expectedAfter []byte
+	}{
+		"new file of its second name": {[][]*File{{newFileVersion("copy", 1, 0)}, {newFileVersion("copy", 3, 0)}}, []byte{1, 2, 3}, []byte{2, 3}},
+		"shown beside its successor":  {[][]*File{{newFileVersion("lease", 3, 1), newFileVersion("shown", 1, 1)}}, []byte{1, 2, 3}, []byte{2, 3}},
+		"last of an unguarded name":   {[][]*File{{newFileVersion("lease", 3, 0)}, {newFileVersion("lease", 1, 0)}}, []byte{2, 3}, []byte{1, 2}},
+		"replaced, with a new name":   {[][]*File{{newFileVersion("lease", 3, 0)}, {newFileVersion("shown", 1, 0)}}, []byte{2, 3}, []byte{2, 3}},
+		"successor with another name": {[][]*File{{newFileVersion("signed", 3, 1)}, {newFileVersion("lease", 1, 0)}}, []byte{2, 3}, []byte{2, 3}},
+		"two documents with one name": {[][]*File{{newFileVersion("shown", 1, 0)}, {newFileVersion("shown", 2, 0)}}, []byte{1, 2}, []byte{1, 2}},
+	} {
+		e := newLeaseEnvelope(t, test.steps...)
+		require.Equal(t, test.expectedBefore, listCurrentFiles(t, e, clusterversion.ExtendedRules), name)
+		require.Equal(t, test.expectedAfter, listCurrentFiles(t, e, clusterversion.CorrectedRules), name)
+	}
+}
+
+func TestReplacedFileCannotBecomeTheLastOfItsName(t *testing.T) {
+	e := newLeaseEnvelope(t, []*File{newFileVersion("lease", 3, 1)})
+	checkFiles := func(version clusterversion.Version, files ...*File) *problem.Error {
+		return e.CheckReplacedFiles(&Request{Type: typeView, PartyId: "p1", Files: files}, NewLimits(version), e.iterateFiles)
+	}
+	original, signed, successor := newFileVersion("lease", 1, 0), newFileVersion("lease", 3, 0), newFileVersion("lease", 4, 3)
+	require.Nil(t, checkFiles(clusterversion.ExtendedRules, original))
+	require.ErrorContains(t, checkFiles(clusterversion.CorrectedRules, original), `step 2 has already replaced by "lease" with sha256 0303`)
+	require.ErrorContains(t, checkFiles(clusterversion.CorrectedRules, successor, signed), "files[1] would become the newest version")
+	require.Nil(t, checkFiles(clusterversion.CorrectedRules, signed, successor))
+	require.Nil(t, checkFiles(clusterversion.CorrectedRules, signed))
+	require.Nil(t, checkFiles(clusterversion.CorrectedRules, newFileVersion("shown", 1, 0)))
 }
 
 func (e *testEnvelope) iterateFiles(yield func(uint32, []*File) bool) {

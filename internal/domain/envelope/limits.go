@@ -9,6 +9,6 @@ var initialLimits = NewLimits(clusterversion.Initial)
 func NewLimits(version clusterversion.Version) *Limits {
 	return &Limits{
 		MaxStepCount: MaxStepCount, MaxViewVersion: MaxViewVersion, MaxViewSize: MaxViewSize, MaxFileCount: MaxFileCount,
-		AllowsVoidBeforeSeal: version >= clusterversion.ExtendedRules,
+		AllowsVoidBeforeSeal: version >= clusterversion.ExtendedRules, TracksReattachedFiles: version >= clusterversion.CorrectedRules,
 	}
 }

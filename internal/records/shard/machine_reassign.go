@@ -20,7 +20,7 @@ func (m *machine) checkAction(target *history, request *envelope.Request) *probl
 	if rejection := target.state.CheckRequest(request, m.header.Limits); rejection != nil {
 		return rejection
 	}
-	if rejection := request.CheckReplacedFiles(target.iterateFiles); rejection != nil || !m.keepsPartyName(request) {
+	if rejection := target.state.CheckReplacedFiles(request, m.header.Limits, target.iterateFiles); rejection != nil || !m.keepsPartyName(request) {
 		return rejection
 	}
 	if size := len(target.findPartyName(request.PartyId)); size > maxKeptNameSize {

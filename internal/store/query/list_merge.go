@@ -11,7 +11,8 @@ import (
 
 // listMerge combines the pages of all shards into one page that skips no envelope.
 type listMerge struct {
-	limit int
+	limit         int
+	afterPosition []byte
 	// lastPositions holds how far each shard has been read, or nil if it has no more rows.
 	lastPositions [][]byte
 	// items is in ascending order of position.
@@ -24,15 +25,16 @@ type listMerge struct {
 }
 
 func newListMerge(shardCount int, afterPosition []byte, limit int) *listMerge {
-	return &listMerge{limit: limit, lastPositions: slices.Repeat([][]byte{afterPosition}, shardCount)}
+	return &listMerge{limit: limit, afterPosition: afterPosition, lastPositions: slices.Repeat([][]byte{afterPosition}, shardCount)}
 }
 
-// selectShards returns the shards that may have further items for the page.
+// selectShards returns the shards that may have further items for the page. Past maxListSize these are only the shards
+// that a survey has omitted, without which the page would end at its start.
 func (m *listMerge) selectShards() (shards []ids.Shard) {
-	if m.size > maxListSize {
-		return nil
-	}
 	for id, position := range m.lastPositions {
+		if m.size > maxListSize && !bytes.Equal(position, m.afterPosition) {
+			continue
+		}
 		if position != nil && (len(m.items) < m.limit || bytes.Compare(position, m.items[m.limit-1].Position) < 0) {
 			shards = append(shards, ids.Shard(id))
 		}

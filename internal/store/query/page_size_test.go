@@ -38,6 +38,20 @@ func TestListOfLargeSummariesHasBoundedPagesAndSkipsNone(t *testing.T) {
 	require.IsIncreasing(t, listed)
 }
 
+func TestListAdvancesIfAnOversizedSurveyOmitsAShard(t *testing.T) {
+	summary, merge := &envelope.Summary{Title: strings.Repeat("t", maxListSize)}, newListMerge(2, []byte{0}, 1000)
+	merge.addPage(0, &shard.ListPage{Items: []*shard.ListItem{{Position: []byte{2}, Summary: summary}}, LastPosition: []byte{2}})
+	merge.sortAndTrimItems()
+	for _, id := range merge.selectShards() {
+		merge.addPage(id, &shard.ListPage{Items: []*shard.ListItem{{Position: []byte{1}, Summary: summary}}})
+	}
+	merge.sortAndTrimItems()
+	require.Empty(t, merge.selectShards())
+	items, cursor := merge.cutPage()
+	require.Len(t, items, 1)
+	require.Equal(t, []byte{1}, cursor)
+}
+
 func TestFeedPageOfLargeEventsEndsEarly(t *testing.T) {
 	const eventCount, idLength = 1000, 100 << 10
 	event := &shard.FeedEvent{Row: &shard.FeedRow{}, PartyId: strings.Repeat("p", idLength)}
