@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -117,8 +119,14 @@ func TestUnequalArchivesCauseNoCycleOfFetchingAndEvicting(t *testing.T) {
 		f.waitUntilArchived("a")
 		f.requireConstantHotTier(len(f.files), len(f.files))
 
-		// Site b writes its bundles, but cannot read them back, so only site a evicts.
-		f.setStoreFault(failBundleReads, "b")
+		// Site b reads each bundle back after its write, but not for an eviction, so only site a evicts.
+		var readKeys sync.Map
+		f.setStoreFault(func(ctx context.Context, operation, key string) error {
+			if _, wasRead := readKeys.LoadOrStore(operation+key, true); wasRead && strings.Contains(key, "/") {
+				return failBundleReads(ctx, operation, key)
+			}
+			return nil
+		}, "b")
 		attachAtB("0s")
 		f.WaitForStatus("a", "has evicted the later files", func(status client.SiteStatus) bool { return int(status.FilesStored) <= len(f.files)/2 })
 		hotCount := f.countHotFiles("a")

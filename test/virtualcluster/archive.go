@@ -19,6 +19,8 @@ func (c *Cluster) GetObjectStore(location string) *objectstoretest.Memory {
 	return store.(*objectstoretest.Memory)
 }
 
-func (c *Cluster) openObjectStore(location, _ string) (objectstore.Store, error) {
-	return c.GetObjectStore(location), nil
+// openObjectStore finds a bucket at GetObjectStore(endpoint + location). Its credentials file is a real one.
+func (c *Cluster) openObjectStore(location, credentialsFile string) (objectstore.Store, error) {
+	endpoint, err := objectstore.ReadEndpoint(location, credentialsFile)
+	return c.GetObjectStore(endpoint + location), err
 }

@@ -19,12 +19,15 @@ type Source struct {
 	Header
 	// Files may be in any order and have duplicates.
 	Files []Content
-	// Open is called once for each stored root, and for no other file.
+	// Open is called for each stored root, and for no other file: once, unless RunSpoolWrite has failed.
 	Open func(ctx context.Context, file Content) (io.ReadCloser, error)
 	// IsExternal, if not nil, selects the roots whose bytes are omitted. A prefix of a stored root is never external.
 	IsExternal func(file Content) bool
 	// SpoolDirectory holds the unlinked temporary file of a large bundle. Empty means that of the operating system.
 	SpoolDirectory string
+	// RunSpoolWrite, if not nil, runs each write to that file, or refuses it. After any error, the bundle
+	// releases the file and opens its roots again for each pass over its bytes, with the context of Build.
+	RunSpoolWrite func(byteCount int, write func() error) error
 }
 
 // Bundle is a complete bundle that has yet to be stored. Equal sources give equal bytes.
@@ -34,18 +37,33 @@ type Bundle struct {
 	Size int64
 
 	content *spool
+	// replay replaces content once that is discarded.
+	replay *replay
 }
 
 // NewReader returns an independent reader of all bytes.
-func (b *Bundle) NewReader() *io.SectionReader { return io.NewSectionReader(b.content, 0, b.Size) }
+func (b *Bundle) NewReader() *io.SectionReader {
+	if b.replay != nil {
+		return io.NewSectionReader(b.replay, 0, b.Size)
+	}
+	return io.NewSectionReader(b.content, 0, b.Size)
+}
 
 // Close releases the temporary file.
-func (b *Bundle) Close() error { return b.content.close() }
+func (b *Bundle) Close() error {
+	if b.replay != nil {
+		b.replay.closeStream()
+	}
+	return b.content.close()
+}
 
 // Build reads the roots of an envelope and verifies them against their hashes. The caller closes the result.
 func Build(ctx context.Context, source Source) (*Bundle, error) {
-	result := &Bundle{Manifest: Manifest{Header: source.Header}, content: &spool{directory: source.SpoolDirectory}}
+	result := &Bundle{Manifest: Manifest{Header: source.Header}, content: &spool{directory: source.SpoolDirectory, runWrite: source.RunSpoolWrite}}
 	err := result.addFiles(ctx, source)
+	if result.content.isDiscarded {
+		result.replay = &replay{writeBytes: func(destination io.Writer) error { return result.writeFromSource(ctx, source, destination) }}
+	}
 	if err == nil {
 		err = result.addManifest()
 	}
@@ -72,7 +90,7 @@ func (b *Bundle) addFiles(ctx context.Context, source Source) error {
 			continue
 		}
 		hasher := newPrefixHasher(remaining)
-		if err := b.copyRoot(ctx, source, root, hasher); err != nil {
+		if err := copyRoot(ctx, source, root, hasher, b.content.appendBytes); err != nil {
 			return fmt.Errorf("file %s: %w", root.Hash, err)
 		}
 		for _, file := range slices.Backward(hasher.matches) {
@@ -84,7 +102,8 @@ func (b *Bundle) addFiles(ctx context.Context, source Source) error {
 	return nil
 }
 
-func (b *Bundle) copyRoot(ctx context.Context, source Source, root Content, hasher *prefixHasher) error {
+// copyRoot passes each block of root with its checksum to writeBlock, the last only if the SHA-256 matches.
+func copyRoot(ctx context.Context, source Source, root Content, hasher *prefixHasher, writeBlock func([]byte) error) error {
 	reader, err := source.Open(ctx, root)
 	if err != nil {
 		return err
@@ -96,8 +115,10 @@ func (b *Bundle) copyRoot(ctx context.Context, source Source, root Content, hash
 		if _, err := io.ReadFull(reader, block); err != nil {
 			return err
 		}
-		hasher.addBytes(block)
-		if err := b.content.appendBytes(binary.BigEndian.AppendUint64(block, computeBlockChecksum(root, position, block))); err != nil {
+		if hasher.addBytes(block); slices.Contains(hasher.mismatches, root) {
+			break
+		}
+		if err := writeBlock(binary.BigEndian.AppendUint64(block, computeBlockChecksum(root, position, block))); err != nil {
 			return err
 		}
 	}

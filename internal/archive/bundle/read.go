@@ -13,6 +13,11 @@ import (
 // RangeFunc reads length bytes of a bundle from offset.
 type RangeFunc func(ctx context.Context, offset, length int64) (io.ReadCloser, error)
 
+// GetEndOffset returns the offset in the bundle that follows the last block with bytes of f.
+func (f File) GetEndOffset() int64 {
+	return f.Offset + getStoredSize(min(f.Root.Size, countBlocks(f.Size)*blockSize))
+}
+
 // OpenFile returns length bytes of file from offset, or the rest if length is negative, with one call of getRange. It verifies
 // the first block before it returns. A read of the whole file also verifies the SHA-256, before it returns the last block.
 func OpenFile(ctx context.Context, getRange RangeFunc, file File, offset, length int64) (io.ReadCloser, error) {

@@ -16,14 +16,27 @@ type spool struct {
 	file *os.File
 	// size excludes head.
 	size int64
+	// runWrite is Source.RunSpoolWrite. Once it has failed, isDiscarded is set, and the spool only counts the bytes.
+	runWrite    func(byteCount int, write func() error) error
+	isDiscarded bool
 }
 
-func (s *spool) appendBytes(data []byte) (err error) {
+func (s *spool) appendBytes(data []byte) error {
 	s.size += int64(len(data))
-	if s.size <= maxSpoolMemorySize {
+	switch {
+	case s.isDiscarded:
+	case s.size <= maxSpoolMemorySize:
 		s.memory = append(s.memory, data...)
-		return nil
+	case s.runWrite == nil:
+		return s.appendToFile(data)
+	case s.runWrite(len(data), func() error { return s.appendToFile(data) }) != nil:
+		_ = s.close() // The bytes are not needed.
+		s.memory, s.file, s.isDiscarded = nil, nil, true
 	}
+	return nil
+}
+
+func (s *spool) appendToFile(data []byte) (err error) {
 	if s.file == nil {
 		if s.file, err = os.CreateTemp(s.directory, "bundle-"); err != nil {
 			return err

@@ -13,10 +13,19 @@ import (
 // Attachment is what the site map holds about the archive.
 type Attachment struct {
 	// ID is 0 if the site has no archive.
-	ID                        uint64
-	Location, CredentialsFile string
-	ArchiveAfter              time.Duration
-	IsEvictionEnabled         bool
+	ID uint64
+	// Generation rises with each move. It is 0 below cluster version 6.
+	Generation                          int64
+	IsConfigured                        bool
+	Location, CredentialsFile, Endpoint string
+	ArchiveAfter                        time.Duration
+	IsEvictionEnabled                   bool
+}
+
+// HasSameStore ignores the settings that do not select the store.
+func (a Attachment) HasSameStore(other Attachment) bool {
+	a.IsConfigured, a.ArchiveAfter, a.IsEvictionEnabled = other.IsConfigured, other.ArchiveAfter, other.IsEvictionEnabled
+	return a == other
 }
 
 // Options configures a Provider.
@@ -34,6 +43,7 @@ type Archive struct {
 	Attachment
 	Store   objectstore.Store
 	options *Options
+	stalls  *stallState
 }
 
 // Provider follows the site's attachment. It is safe for concurrent use.
@@ -41,10 +51,14 @@ type Provider struct {
 	options Options
 	mutex   sync.Mutex
 	current *Archive
+	// stalls outlive current, which is opened again after each failure.
+	stalls map[storeKey]*stallState
 }
 
 // NewProvider opens nothing yet.
-func NewProvider(options Options) *Provider { return &Provider{options: options} }
+func NewProvider(options Options) *Provider {
+	return &Provider{options: options, stalls: map[storeKey]*stallState{}}
+}
 
 // GetAttachment does not block.
 func (p *Provider) GetAttachment() Attachment { return p.options.GetAttachment() }
@@ -59,7 +73,7 @@ func (p *Provider) GetArchive() (*Archive, error) {
 	defer p.mutex.Unlock()
 	var err error
 	if p.current == nil || p.current.Attachment != attachment {
-		p.current, err = p.OpenArchive(attachment)
+		p.current, err = p.openArchive(attachment)
 	}
 	return p.current, err
 }
@@ -73,9 +87,19 @@ func (p *Provider) DiscardStore() {
 
 // OpenArchive opens any attachment, such as one that an operator proposes.
 func (p *Provider) OpenArchive(attachment Attachment) (*Archive, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.openArchive(attachment)
+}
+
+func (p *Provider) openArchive(attachment Attachment) (*Archive, error) {
 	store, err := p.options.OpenStore(attachment.Location, attachment.CredentialsFile)
 	if err != nil {
 		return nil, fmt.Errorf("open the archive at %s: %w", attachment.Location, err)
 	}
-	return &Archive{Attachment: attachment, Store: store, options: &p.options}, nil
+	key := storeKey{attachment.ID, attachment.Generation, attachment.Location}
+	if p.stalls[key] == nil {
+		p.stalls[key] = &stallState{}
+	}
+	return &Archive{Attachment: attachment, Store: store, options: &p.options, stalls: p.stalls[key]}, nil
 }

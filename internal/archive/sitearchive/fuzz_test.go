@@ -31,16 +31,16 @@ func FuzzReadID(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		data = data[:min(len(data), maxIdentitySize)]
 		require.NoError(t, archive.Store.Put(t.Context(), IdentityKey, int64(len(data)), bytes.NewReader(data)))
-		id, err := archive.ReadID(t.Context())
+		id, err := archive.ReadIdentity(t.Context())
 		if err != nil {
 			require.ErrorIs(t, err, ErrForeignIdentity)
 			return
 		}
 		var found identity
 		require.NoError(t, json.Unmarshal(data, &found))
-		require.True(t, id != 0 && found.ClusterID == "cluster" && found.Site == "a")
+		require.True(t, id.ID != 0 && found.ClusterID == "cluster" && found.Site == "a")
 		require.NoError(t, archive.WriteIdentity(t.Context(), id))
-		reread, err := archive.ReadID(t.Context())
+		reread, err := archive.ReadIdentity(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, id, reread)
 	})

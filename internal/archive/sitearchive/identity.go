@@ -25,35 +25,42 @@ var (
 )
 
 type identity struct {
-	ClusterID string `json:"cluster_id"`
-	Site      string `json:"site"`
-	ArchiveID string `json:"archive_id"`
+	ClusterID  string `json:"cluster_id"`
+	Site       string `json:"site"`
+	ArchiveID  string `json:"archive_id"`
+	Generation int64  `json:"generation,omitzero"`
+}
+
+// Identity is the content of the object IdentityKey. The fields are those of Attachment.
+type Identity struct {
+	ID         uint64
+	Generation int64
 }
 
 // FormatID returns the form in which operators see an archive id.
 func FormatID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
-// ReadID returns the archive id of the store's identity, if that names this cluster and this site.
-func (a *Archive) ReadID(ctx context.Context) (uint64, error) {
+// ReadIdentity returns the store's identity, if that names this cluster and this site.
+func (a *Archive) ReadIdentity(ctx context.Context) (Identity, error) {
 	encoded, err := objectstore.ReadAll(ctx, a.Store, IdentityKey, maxIdentitySize)
 	if errors.Is(err, objectstore.ErrNotFound) {
-		return 0, fmt.Errorf("archive at %s: %w", a.Location, ErrNoIdentity)
+		return Identity{}, fmt.Errorf("archive at %s: %w", a.Location, ErrNoIdentity)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("read the identity of the archive at %s: %w", a.Location, err)
+		return Identity{}, fmt.Errorf("read the identity of the archive at %s: %w", a.Location, err)
 	}
 	var found identity
 	decodeErr := json.Unmarshal(encoded, &found)
 	id, parseErr := strconv.ParseUint(found.ArchiveID, 16, 64)
 	switch {
 	case decodeErr != nil || parseErr != nil || id == 0:
-		return 0, a.newMismatchError("it is malformed")
+		return Identity{}, a.newMismatchError("it is malformed")
 	case found.ClusterID != a.options.ClusterID:
-		return 0, a.newMismatchError("it names cluster %.64q, not %q", found.ClusterID, a.options.ClusterID)
+		return Identity{}, a.newMismatchError("it names cluster %.64q, not %q", found.ClusterID, a.options.ClusterID)
 	case found.Site != a.options.Site.String():
-		return 0, a.newMismatchError("it names site %.8q, not %q; each site needs its own archive", found.Site, a.options.Site)
+		return Identity{}, a.newMismatchError("it names site %.8q, not %q; each site needs its own archive", found.Site, a.options.Site)
 	}
-	return id, nil
+	return Identity{id, found.Generation}, nil
 }
 
 func (a *Archive) newMismatchError(format string, arguments ...any) error {
@@ -62,16 +69,20 @@ func (a *Archive) newMismatchError(format string, arguments ...any) error {
 
 // CheckIdentity must precede a write, and follow the listing on which "not found" rests. Its error is never objectstore.ErrNotFound.
 func (a *Archive) CheckIdentity(ctx context.Context) error {
-	id, err := a.ReadID(ctx)
-	if err == nil && id != a.ID {
-		return a.newMismatchError("it names archive %s, not %s", FormatID(id), FormatID(a.ID))
+	switch found, err := a.ReadIdentity(ctx); {
+	case err != nil:
+		return err
+	case found.ID != a.ID:
+		return a.newMismatchError("it names archive %s, not %s", FormatID(found.ID), FormatID(a.ID))
+	case found.Generation < a.Generation: // A higher one precedes its attachment.
+		return a.newMismatchError("it is a copy from before the last move or upgrade; to use it, attach it with --location")
 	}
-	return err
+	return nil
 }
 
-// WriteIdentity makes the store the archive id of this site.
-func (a *Archive) WriteIdentity(ctx context.Context, id uint64) error {
-	encoded, err := json.Marshal(identity{a.options.ClusterID, a.options.Site.String(), FormatID(id)})
+// WriteIdentity makes the store an archive of this site.
+func (a *Archive) WriteIdentity(ctx context.Context, written Identity) error {
+	encoded, err := json.Marshal(identity{a.options.ClusterID, a.options.Site.String(), FormatID(written.ID), written.Generation})
 	if err != nil {
 		return err
 	}

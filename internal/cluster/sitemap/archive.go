@@ -3,6 +3,8 @@ package sitemap
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/problem"
 )
@@ -23,18 +25,34 @@ func (m *Manager) CheckArchiveSupport() error {
 	return nil
 }
 
-// AttachArchive replaces the attachment whose id is previousID, which is 0 for none. Repeating it is safe.
-func (m *Manager) AttachArchive(ctx context.Context, previousID uint64, attachment *ArchiveAttachment) error {
+// ErrAttachmentConflict means that the attachment has changed since it was read.
+var ErrAttachmentConflict = problem.Errorf(problem.InvalidTransition, "another command has changed the site's archive meanwhile; repeat this one")
+
+// AttachArchive replaces previous, which is nil for none. It keeps the requests of audits. Repeating it is safe.
+func (m *Manager) AttachArchive(ctx context.Context, previous, attachment *ArchiveAttachment) error {
 	if err := m.CheckArchiveSupport(); err != nil {
 		return err
 	}
 	return m.runCommand(ctx, mapChange{description: "attach the archive", apply: func(successor *MapRecord) error {
-		if id := successor.Archive.GetId(); id != previousID && id != attachment.Id {
-			return problem.Errorf(problem.InvalidTransition, "another command has attached archive %016x meanwhile", id)
+		current, next := successor.Archive, proto.CloneOf(attachment)
+		if !hasSameSettings(current, previous) && !hasSameSettings(current, next) {
+			return ErrAttachmentConflict
 		}
-		successor.Archive = attachment
+		next.AuditRequestTimeUnixMicro = max(next.AuditRequestTimeUnixMicro, current.GetAuditRequestTimeUnixMicro())
+		next.ScrubRequestTimeUnixMicro = max(next.ScrubRequestTimeUnixMicro, current.GetScrubRequestTimeUnixMicro())
+		successor.Archive = next
 		return nil
 	}})
+}
+
+// hasSameSettings ignores the requests of audits. Either argument may be nil.
+func hasSameSettings(first, second *ArchiveAttachment) bool {
+	if first == nil || second == nil {
+		return first == second
+	}
+	first = proto.CloneOf(first)
+	first.AuditRequestTimeUnixMicro, first.ScrubRequestTimeUnixMicro = second.AuditRequestTimeUnixMicro, second.ScrubRequestTimeUnixMicro
+	return proto.Equal(first, second)
 }
 
 // RequestArchiveAudit makes each shard audit its bundles, and with includesScrub also read them.

@@ -54,6 +54,15 @@ type LossConfirmation struct {
 	IsConfirmed bool `json:"confirm_data_loss"`
 }
 
+// NodeView is what one node knows of its site's archive. The status rules compare it with the shards of all nodes.
+type NodeView struct {
+	// ArchiveID is 0 without an attachment.
+	ArchiveID         uint64 `json:"archive_id,omitzero"`
+	MoveTimeUnixMicro int64  `json:"move_time_unix_micro,omitzero"`
+	// Error is empty if the node's latest check of the attached archive's identity has succeeded.
+	Error string `json:"error,omitzero"`
+}
+
 // Status describes the archive of a site, for the shards that one node or any node leads.
 type Status struct {
 	// Attachment is nil while the site only awaits an archive.

@@ -69,7 +69,7 @@ func (d *Downloader) OpenWithoutStoring(ctx context.Context, envelope ids.Envelo
 }
 
 // CheckWithArchive is Check, except that it fetches only those files without a hot copy that verifyArchived returns.
-func (r *Resolver) CheckWithArchive(ctx context.Context, files []ids.FileInfo, verifyArchived func([]ids.FileInfo) (unverified []ids.FileInfo)) error {
+func (r *Resolver) CheckWithArchive(ctx context.Context, files []ids.FileInfo, verifyArchived func([]ids.FileInfo) (unverified []ids.FileInfo, err error)) error {
 	startTime := time.Now()
 	locations, err := r.quorum.runQuery(ctx, queryOptions{mode: modeVerify, keys: getKeys(files)})
 	if err != nil {
@@ -79,8 +79,12 @@ func (r *Resolver) CheckWithArchive(ctx context.Context, files []ids.FileInfo, v
 	if len(missing) == 0 {
 		return nil
 	}
+	unverified, err := verifyArchived(missing)
+	if err != nil {
+		return err
+	}
 	isUnverified := map[ids.FileKey]bool{}
-	for _, file := range verifyArchived(missing) {
+	for _, file := range unverified {
 		isUnverified[file.Key] = true
 	}
 	for index, file := range files {

@@ -1,10 +1,8 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
 	"math"
-	"slices"
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
@@ -22,18 +20,14 @@ type Archive interface {
 }
 
 // OwedBatch is a part of the owed list.
-type OwedBatch struct {
-	Records []*OwedRecord
-	// FormerArchiveID is the result of Header.FindFormerArchiveID.
-	FormerArchiveID uint64
-}
+type OwedBatch struct{ Records []*OwedRecord }
 
 func (m *machine) mayHaveBundles() bool {
-	return m.options.Archive != nil && (m.header.getReportedArchiveID() != 0 || m.options.Archive.IsArchiveAttached())
+	return m.options.Archive != nil && (m.header.getReportedArchive().ID != 0 || m.options.Archive.IsArchiveAttached())
 }
 
 func (m *machine) newOwedBatch(items []owedItem) OwedBatch {
-	return OwedBatch{getOwedRecords(items), m.header.FindFormerArchiveID(m.options.Archive.IsArchiveAttached())}
+	return OwedBatch{getOwedRecords(items)}
 }
 
 func getOwedRecords(items []owedItem) (records []*OwedRecord) {
@@ -66,28 +60,4 @@ func (r *Replica) ProposeArchiveChange(change *ArchiveChange, done func(error)) 
 		}
 		finish(&Reply{})
 	})
-}
-
-// getReportedArchiveID returns the archive that a group which replaces this one must look for, or 0.
-func (h *Header) getReportedArchiveID() uint64 {
-	return cmp.Or(h.FormerArchiveId, h.Archive.GetArchiveId())
-}
-
-// FindFormerArchiveID returns an archive that the site must attach again, or 0. A site map from old disks may lack the attachment.
-func (h *Header) FindFormerArchiveID(isAttached bool) uint64 {
-	if isAttached || h == nil {
-		return h.GetFormerArchiveId()
-	}
-	return h.getReportedArchiveID()
-}
-
-// recordPeerArchive commits the id of the peer's archive, which the peer forgets if it is wiped.
-func (l *leader) recordPeerArchive() {
-	id := l.peer.report.GetArchiveId()
-	if id == 0 || id == l.machine.header.PeerArchiveId || !l.machine.isVersionActive(clusterversion.ExtendedRules) {
-		return
-	}
-	if !slices.ContainsFunc(l.proposer.inFlight, func(each proposal) bool { return each.command.ArchiveChange.GetPeerArchiveId() != 0 }) {
-		l.proposer.proposeCommand(&Command{ArchiveChange: &ArchiveChange{PeerArchiveId: id}})
-	}
 }

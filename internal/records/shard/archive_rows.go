@@ -78,6 +78,11 @@ func ReadExistence(storage Reader, key ids.EnvelopeKey) (isKnown, isPurged bool)
 	return encoded != nil, encoded != nil && new(decodedStep).mustDecodeStep(encoded).IsPurge
 }
 
+// EndsWithPurge reports whether the last step of the envelope is a purge, final or not.
+func EndsWithPurge(storage Reader, key ids.EnvelopeKey) bool {
+	return readLastStep(storage, key[:]).IsPurge
+}
+
 // ListDueRows returns the first limit due rows that follow after, which may be nil. A row has the time at which its envelope ended.
 func ListDueRows(storage Reader, after *QueueRow, limit int) []*QueueRow {
 	return listQueueRows(storage, prefixDue, after, limit)

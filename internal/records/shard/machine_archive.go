@@ -61,19 +61,7 @@ func (m *machine) applyArchiveChange(change *ArchiveChange) {
 	if !m.isVersionActive(clusterversion.ExtendedRules) {
 		return
 	}
-	if change.ConfirmsArchiveLoss {
-		m.header.FormerArchiveId = 0
-	}
-	if change.PeerArchiveId != 0 {
-		m.header.PeerArchiveId = change.PeerArchiveId
-	}
-	if change.IsAdoption && change.ArchiveId != m.header.Archive.GetArchiveId() {
-		if m.header.Archive == nil {
-			m.header.Archive = &ArchiveState{TimeUnixMicro: m.commandTimeUnixMicro}
-		}
-		state := m.header.Archive
-		state.ArchiveId, state.BackfillCursor, state.Audit, state.Scrub = change.ArchiveId, []byte{}, nil, nil
-	}
+	m.applyArchiveIdentities(change)
 	state := m.header.Archive
 	if state == nil || state.ArchiveId != change.ArchiveId {
 		m.outcome.isArchiveChangeRejected = change.ArchiveId != 0

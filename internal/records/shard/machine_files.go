@@ -53,6 +53,7 @@ func (m *machine) releaseOwedFiles(record *OwedRecord) {
 		}
 	}
 	if !m.owesFiles() {
-		m.header.MissingFiles, m.header.FormerArchiveId = nil, 0
+		m.header.MissingFiles = nil
+		m.header.releaseFormerArchive()
 	}
 }

@@ -28,7 +28,7 @@ func (l *findingList) addArchiveFindings(site *SiteReport) {
 	}
 	if archive.AwaitedArchiveID != "" {
 		l.addFinding(SeverityCritical, "archive_awaited",
-			fmt.Sprintf("Run 'serafin archive attach %[1]s' with its location. Only if it is lost for good, attach an empty one and run 'serafin archive confirm-loss %[1]s'.", site.Site),
+			fmt.Sprintf("Run 'serafin archive attach %[1]s' with its latest location. Only if it is lost for good, attach an empty one and run 'serafin archive confirm-loss %[1]s'.", site.Site),
 			"Site %s had archive %s before its rebuild, and that is not attached.", site.Site, archive.AwaitedArchiveID)
 	}
 	if archive.Error != "" {

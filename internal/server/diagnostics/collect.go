@@ -89,7 +89,7 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 	if report.State == storeapi.CatchingUp {
 		report.State = refineCatchingUp(own, peer, shardCount)
 	}
-	report.isArchiveDetached = (report.Archive == nil || report.Archive.Attachment == nil) && peer.knowsPeerArchive()
+	report.isArchiveDetached = (report.Archive == nil || report.Archive.Attachment == nil) && peer.knowsPeerArchive() || report.Archive != nil && report.Archive.AwaitedArchiveID != ""
 	report.Erasure = buildErasureReport(&report, own.Nodes, time.Now())
 	return report
 }

@@ -81,7 +81,7 @@ type SiteReport struct {
 
 	// hasFileBacklog can be true while Owed.Files is 0, which counts only the file references that are marked as new.
 	hasFileBacklog bool
-	// isArchiveDetached means that the site has no archive, although it had one before a rebuild.
+	// isArchiveDetached means that the site has not attached the archive that it had before a rebuild.
 	isArchiveDetached bool
 	// unwritableFileGroups counts the file groups without a write quorum of running nodes.
 	unwritableFileGroups int

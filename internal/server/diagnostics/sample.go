@@ -39,6 +39,8 @@ type NodeSample struct {
 	Erasure erasure.Status
 	// Archive is nil if the site has none.
 	Archive *archiveapi.Status
+	// ArchiveView is nil for a node of release 0.3.
+	ArchiveView *archiveapi.NodeView
 	// WitnessCertificates is nil unless the witness has answered.
 	WitnessCertificates *CertificateReport
 	ExpiringTokens      []auth.ExpiringToken
@@ -107,7 +109,7 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 	sample.Audit = options.GetAuditStatus()
 	sample.Backup = s.sampleBackup()
 	sample.Erasure = options.GetErasureStatus()
-	sample.Archive = options.GetArchiveStatus()
+	sample.Archive, sample.ArchiveView = options.GetArchiveStatus(), new(options.GetArchiveView())
 	sample.LostFiles, sample.IsLostFileReferenced = options.Files.Losses.ListLostFiles()
 	for _, node := range siteMap.GetNodes() {
 		if options.Liveness.IsUp(node) {
@@ -214,6 +216,9 @@ func (s *siteSample) listSummaries() (summaries []*coordinator.Summary) {
 		summary.UncoveredFileGroups = int32(s.UncoveredFileGroups)
 		summary.SetLostFiles(node.LostFiles, node.IsLostFileReferenced)
 		summary.HasUnmergedReplicas = node.Quarantine.UnmergedCount > 0
+		if node.ArchiveView != nil {
+			summary.AddArchiveView(*node.ArchiveView)
+		}
 		if node.Witness != WitnessUnreachable {
 			summary.WitnessReachableCount = 1
 		}

@@ -81,6 +81,7 @@ type Options struct {
 	GetAuditStatus        func() *audit.Status
 	GetErasureStatus      func() erasure.Status
 	GetArchiveStatus      func() *archiveapi.Status
+	GetArchiveView        func() archiveapi.NodeView
 
 	GetRestoringRepositoryID func() string
 

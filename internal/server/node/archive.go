@@ -14,7 +14,8 @@ func (n *node) newArchiveProvider() *sitearchive.Provider {
 		GetAttachment: func() sitearchive.Attachment {
 			record := n.siteMap.GetMap().GetArchive()
 			return sitearchive.Attachment{
-				ID: record.GetId(), Location: record.GetLocation(), CredentialsFile: record.GetCredentialsFile(),
+				ID: record.GetId(), Generation: record.GetGeneration(), IsConfigured: record.GetIsConfigured(),
+				Location: record.GetLocation(), CredentialsFile: record.GetCredentialsFile(), Endpoint: record.GetEndpoint(),
 				ArchiveAfter: time.Duration(record.GetArchiveAfterNanoseconds()), IsEvictionEnabled: record.GetIsEvictionEnabled(),
 			}
 		},
@@ -25,7 +26,7 @@ func (n *node) newArchiveProvider() *sitearchive.Provider {
 func (n *node) createArchiver() {
 	n.archiver = archiver.New(archiver.Options{
 		Transport: n.transport, IsUp: n.liveness.IsUp, SiteMap: n.siteMap, Shards: n.shards, ShardCount: n.process.ShardCount, Archives: n.archives,
-		Files: n.files, Budget: n.background, SpoolDirectory: filepath.Join(n.dataDirectory, "spool"), GetTime: n.clock.GuessTime,
+		Files: n.files, Packs: n.packs, Budget: n.background, SpoolDirectory: filepath.Join(n.dataDirectory, "spool"), GetTime: n.clock.GuessTime,
 		EraseWithin: n.process.GetEraseWithin(), Configured: n.process.Archives[n.process.Self.GetSite().String()],
 	})
 	n.shards.SetArchiver(n.archiver)

@@ -55,6 +55,7 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 		CountDivergedReplicas: n.raft.CountDivergedReplicas,
 		GetErasureStatus:      eraser.GetStatus,
 		GetArchiveStatus:      n.archiver.GetStatus,
+		GetArchiveView:        n.archiver.GetNodeView,
 		GetAuditStatus:        n.auditor.Load().GetStatus,
 		GetAgreedTime:         n.clock.GuessTime,
 		GetCertificates:       n.process.GetCertificates,

@@ -7,32 +7,48 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"serafin.example/store/internal/archive/objectstore"
 	"serafin.example/store/internal/archive/sitearchive"
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/domain/archiveapi"
 )
 
+const (
+	// maxAttachAttemptCount bounds the repeats of a command that other commands overtake.
+	maxAttachAttemptCount = 3
+	// maxAttachRetryDelay bounds the pause between two attachments that no operator has requested.
+	maxAttachRetryDelay = 5 * time.Second
+)
+
 // Attach makes the store at request.Location the site's archive, or changes the settings of the attached one.
 func (s *Service) Attach(ctx context.Context, request archiveapi.AttachRequest) (*archiveapi.Attachment, error) {
-	previous := s.options.SiteMap.GetMap().GetArchive()
-	next, err := buildAttachment(previous, request)
-	if err != nil {
-		return nil, err
+	for attemptCount := 1; ; attemptCount++ {
+		previous := s.options.SiteMap.GetMap().GetArchive()
+		next, err := buildAttachment(previous, request)
+		if err != nil {
+			return nil, err
+		}
+		err = s.attachArchive(ctx, attachPlan{
+			previous: previous, next: next, former: s.findFormerArchive(ctx),
+			mayReplace: request.Replaces, needsProbe: request.Location != "" || request.CredentialsFile != "" || request.Replaces,
+		})
+		if err == nil {
+			return describeAttachment(next), nil
+		}
+		if !errors.Is(err, sitemap.ErrAttachmentConflict) || attemptCount == maxAttachAttemptCount {
+			return nil, err
+		}
 	}
-	if err := s.attachArchive(ctx, previous.GetId(), next, request.Replaces); err != nil {
-		return nil, err
-	}
-	return describeAttachment(next), nil
 }
 
 // buildAttachment takes the settings that request omits from previous, which may be nil.
@@ -67,94 +83,151 @@ func buildAttachment(previous *sitemap.ArchiveAttachment, request archiveapi.Att
 	return next, nil
 }
 
-// attachArchive sets next.Id.
-func (s *Service) attachArchive(ctx context.Context, previousID uint64, next *sitemap.ArchiveAttachment, mayReplace bool) error {
+// attachArchive completes plan.next, and commits it.
+func (s *Service) attachArchive(ctx context.Context, plan attachPlan) error {
 	if err := s.options.SiteMap.CheckArchiveSupport(); err != nil {
 		return err
 	}
-	proposed := sitearchive.Attachment{Location: next.Location, CredentialsFile: next.CredentialsFile}
-	archive, err := s.options.Archives.OpenArchive(proposed)
+	watchdog.ReportProgress(ctx)
+	next := plan.next
+	plan.hasGenerations, plan.now = s.hasGenerations(), s.options.GetTime()
+	archive, err := s.options.Archives.OpenArchive(sitearchive.Attachment{Location: next.Location, CredentialsFile: next.CredentialsFile})
+	if err == nil && plan.hasGenerations {
+		next.Endpoint, err = objectstore.ReadEndpoint(next.Location, next.CredentialsFile)
+	}
+	var found sitearchive.Identity
 	if err == nil {
-		proposed.ID, err = s.prepareStore(ctx, archive, previousID, mayReplace)
+		found, err = s.prepareStore(ctx, archive, &plan)
 	}
 	if err != nil {
-		return problem.Errorf(problem.InvalidTransition, "node %s: %v", s.options.Transport.GetSelf(), err)
+		return s.newAttachError(err)
 	}
-	watchdog.ReportProgress(ctx)
-	replies := s.callNodes(ctx, nodeCall{Proposed: &proposed})
-	for _, node := range s.options.SiteMap.GetMap().GetNodes() {
-		if reply, hasReplied := replies[node]; reply.Error != "" {
-			return problem.Errorf(problem.InvalidTransition, "every node of the site must reach the same archive, but node %s fails: %s", node, reply.Error)
-		} else if !hasReplied && s.options.IsUp(node) {
-			return problem.Unavailablef(problem.ReasonTimeout, "node %s has not confirmed that it reaches the archive", node)
-		}
-	}
-	watchdog.ReportProgress(ctx)
-	next.Id = proposed.ID
-	if err := s.options.SiteMap.AttachArchive(ctx, previousID, next); err != nil {
+	proposed := archive.Attachment
+	proposed.ID, proposed.Generation = found.ID, found.Generation
+	if err := s.probeStore(ctx, archive.Store, proposed, plan.needsProbe || plan.isMove(found)); err != nil {
 		return err
 	}
-	slog.Info("archive attached", "archive_id", sitearchive.FormatID(next.Id), "location", next.Location)
-	return nil
+	// Only a store that is about to be attached gets a new generation, because that outranks all other copies.
+	watchdog.ReportProgress(ctx)
+	written := sitearchive.Identity{ID: next.Id, Generation: next.Generation}
+	if err := replaceIdentity(ctx, archive, found, written); err != nil {
+		return s.newAttachError(err)
+	}
+	watchdog.ReportProgress(ctx)
+	err = s.options.SiteMap.AttachArchive(ctx, plan.previous, next)
+	if errors.Is(err, sitemap.ErrAttachmentConflict) && s.options.SiteMap.GetMap().GetArchive().GetLocation() != next.Location {
+		if err := replaceIdentity(context.WithoutCancel(ctx), archive, written, found); err != nil {
+			return s.newAttachError(err)
+		}
+	}
+	if err == nil {
+		slog.Info("archive attached", "archive_id", sitearchive.FormatID(next.Id), "generation", next.Generation, "location", next.Location)
+	}
+	return err
 }
 
-// prepareStore returns the id of the store's identity, which it writes if there is none.
-func (s *Service) prepareStore(ctx context.Context, archive *sitearchive.Archive, previousID uint64, mayReplace bool) (uint64, error) {
+func (s *Service) hasGenerations() bool {
+	return s.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules)
+}
+
+// newAttachError keeps a 503.
+func (s *Service) newAttachError(err error) error {
+	if problem.HasCode(err, problem.Unavailable) {
+		return err
+	}
+	return problem.Errorf(problem.InvalidTransition, "node %s: %v", s.options.Transport.GetSelf(), err)
+}
+
+func replaceIdentity(ctx context.Context, archive *sitearchive.Archive, stored, next sitearchive.Identity) error {
+	if stored == next {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, identityTimeout)
 	defer cancel()
-	id, err := archive.ReadID(ctx)
-	if err != nil && !errors.Is(err, sitearchive.ErrNoIdentity) {
-		return 0, err
+	return archive.WriteIdentity(ctx, next)
+}
+
+// prepareStore completes plan.next. It returns the store's identity, which it writes if there is none.
+func (s *Service) prepareStore(ctx context.Context, archive *sitearchive.Archive, plan *attachPlan) (found sitearchive.Identity, err error) {
+	ctx, cancel := context.WithTimeout(ctx, identityTimeout)
+	defer cancel()
+	if found, err = archive.ReadIdentity(ctx); err != nil && !errors.Is(err, sitearchive.ErrNoIdentity) {
+		return found, err
 	}
-	if previousID != 0 && id != previousID && !mayReplace {
-		return 0, fmt.Errorf("%s is not the attached archive %s; if that is lost for good, add --replace, and the site copies its files from the other site again",
-			archive.Location, sitearchive.FormatID(previousID))
+	if err := plan.selectIdentity(found); err != nil {
+		return found, err
 	}
 	lockPeriod, err := archive.Store.GetLockPeriod(ctx)
 	if err != nil {
-		return 0, fmt.Errorf("read the Object Lock configuration of %s: %w", archive.Location, err)
+		return found, fmt.Errorf("read the Object Lock configuration of %s: %w", archive.Location, err)
 	}
 	if lockPeriod > s.options.EraseWithin {
-		return 0, fmt.Errorf("the Object Lock of %s retains objects for %s, but erase_within is %s", archive.Location, lockPeriod, s.options.EraseWithin)
+		return found, fmt.Errorf("the Object Lock of %s retains objects for %s, but erase_within is %s", archive.Location, lockPeriod, s.options.EraseWithin)
 	}
-	if id != 0 {
-		return id, nil
+	if found.ID != 0 {
+		return found, nil
 	}
 	for object, err := range archive.Store.List(ctx, "", "") {
 		if err != nil {
-			return 0, fmt.Errorf("list %s: %w", archive.Location, err)
+			return found, fmt.Errorf("list %s: %w", archive.Location, err)
 		}
-		if mayReplace {
+		if plan.mayReplace {
 			break
 		}
-		return 0, fmt.Errorf("%s has no object `identity` and is not empty (%.100q); use an empty location, or add --replace", archive.Location, object.Key)
+		return found, fmt.Errorf("%s has no object `identity` and is not empty (%.100q); use an empty location, or add --replace", archive.Location, object.Key)
 	}
-	id = rand.Uint64() | 1
-	return id, archive.WriteIdentity(ctx, id)
+	found = sitearchive.Identity{ID: plan.next.Id, Generation: plan.next.Generation}
+	return found, archive.WriteIdentity(ctx, found)
 }
 
-// attachConfiguredArchive runs until the site map has the configured archive, or one that an operator has attached.
-func (s *Service) attachConfiguredArchive() {
-	configured := s.options.Configured
-	for lastMessage := ""; configured != nil && clock.Sleep(s.lifetime, adoptionPollInterval) == nil; {
-		previous := s.options.SiteMap.GetMap().GetArchive()
-		next, err := buildAttachment(previous, archiveapi.AttachRequest{Location: configured.Location, CredentialsFile: configured.CredentialsFile, ArchiveAfter: configured.ArchiveAfter, IsEvictionEnabled: configured.IsEvictionEnabled})
-		if err == nil {
-			next.IsConfigured = true
+// maintainAttachment attaches the configured archive, and gives one from before cluster version 6 its first generation.
+func (s *Service) maintainAttachment() {
+	for lastMessage, delay := "", adoptionPollInterval; clock.Sleep(s.lifetime, delay) == nil; {
+		plan, isDue, err := s.planAutomaticAttachment()
+		if isDue && s.options.SiteMap.IsLeader() {
+			err = s.attachAutomatically(plan)
 		}
-		if previous != nil && (!previous.IsConfigured || proto.Equal(previous, next)) {
-			return
-		}
-		if err == nil && s.options.SiteMap.IsLeader() {
-			ctx, cancel := context.WithTimeout(s.lifetime, stallTimeout)
-			err = s.attachArchive(ctx, previous.GetId(), next, false)
-			cancel()
-		}
-		if err != nil && err.Error() != lastMessage {
-			lastMessage = err.Error()
-			slog.Warn("the configured archive is not attached yet", "error", err)
+		switch {
+		case err == nil && !isDue:
+			delay = pollInterval
+		case err == nil || errors.Is(err, errShardsUnknown):
+			delay = adoptionPollInterval
+		default:
+			if delay = min(2*delay, maxAttachRetryDelay); err.Error() != lastMessage {
+				lastMessage = err.Error()
+				slog.Warn("the archive is not attached as configured, or has no generation yet", "error", err)
+			}
 		}
 	}
+}
+
+func (s *Service) planAutomaticAttachment() (plan attachPlan, isDue bool, err error) {
+	plan.previous = s.options.SiteMap.GetMap().GetArchive()
+	if configured := s.options.Configured; configured != nil && (plan.previous == nil || plan.previous.IsConfigured) {
+		request := archiveapi.AttachRequest{Location: configured.Location, CredentialsFile: configured.CredentialsFile, ArchiveAfter: configured.ArchiveAfter, IsEvictionEnabled: configured.IsEvictionEnabled}
+		if plan.next, err = buildAttachment(plan.previous, request); err != nil {
+			return plan, false, err
+		}
+		if plan.next.IsConfigured = true; !proto.Equal(plan.previous, plan.next) {
+			plan.needsProbe = true
+			return plan, true, nil
+		}
+	}
+	plan.next = proto.CloneOf(plan.previous)
+	return plan, plan.previous != nil && plan.previous.Generation == 0 && s.hasGenerations(), nil
+}
+
+func (s *Service) attachAutomatically(plan attachPlan) error {
+	ctx, cancel := context.WithTimeout(s.lifetime, stallTimeout)
+	defer cancel()
+	isChange := !proto.Equal(plan.previous, plan.next)
+	switch plan.former = s.findFormerArchive(ctx); {
+	case plan.former.ID == 0 && !plan.former.isKnown:
+		return errShardsUnknown
+	case plan.former.ID != 0 && !isChange:
+		return errors.New("a shard is still being rebuilt")
+	}
+	return s.attachArchive(ctx, plan)
 }
 
 // RequestAudit returns the time that archiveapi.Status.AuditTime reaches once the audit is complete.
@@ -170,7 +243,7 @@ func (s *Service) ConfirmLoss(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, identityTimeout)
 	defer cancel()
-	if err := s.callAllShards(ctx, nodeCall{ConfirmsLoss: true}); err != nil {
+	if _, err := s.callAllShards(ctx, nodeCall{ConfirmsLoss: true}); err != nil {
 		return problem.Unavailablef(problem.ReasonNoQuorum, "%v", err)
 	}
 	return nil

@@ -20,10 +20,14 @@ const (
 	nodeWorkTimeout = 2 * time.Second
 )
 
-// nodeCall has one field set.
+// nodeCall asks for one thing.
 type nodeCall struct {
 	// Proposed asks whether the node can read the identity of that attachment.
 	Proposed *sitearchive.Attachment `json:"proposed,omitempty"`
+	// ProbeKey, with Proposed, names an object that the node must read, and the prefix of one that it must write.
+	ProbeKey string `json:"probe_key,omitempty"`
+	// ListsFormerArchives asks for nodeReply.FormerArchives.
+	ListsFormerArchives bool `json:"lists_former_archives,omitempty"`
 	// AdoptedArchiveID asks for the adoption of each led shard.
 	AdoptedArchiveID uint64 `json:"adopted_archive_id,omitempty"`
 	// ConfirmsLoss makes each led shard forget its former archive.
@@ -32,7 +36,11 @@ type nodeCall struct {
 
 type nodeReply struct {
 	CompletedShards []ids.Shard `json:"completed_shards,omitempty"`
-	Error           string      `json:"error,omitempty"`
+	// FormerArchives has an element for each led shard that is seeded.
+	FormerArchives map[ids.Shard]formerArchive `json:"former_archives,omitempty"`
+	// UnreadableFiles are the files of the envelopes whose bundles the completed adoptions could not read.
+	UnreadableFiles []ids.FileKey `json:"unreadable_files,omitempty"`
+	Error           string        `json:"error,omitempty"`
 }
 
 // callNodes omits the nodes of this site that are down or do not answer.
@@ -60,35 +68,69 @@ func (s *Service) handleNodeCall(request *transport.Request) {
 		ctx, cancel := context.WithTimeout(s.lifetime, nodeWorkTimeout)
 		defer cancel()
 		var reply nodeReply
-		var err error
-		if reply.CompletedShards, err = s.serveNodeCall(ctx, call); err != nil {
+		if err := s.serveNodeCall(ctx, call, &reply); err != nil {
 			reply.Error = err.Error()
 		}
 		request.Answer(json.Marshal(reply))
 	})
 }
 
-func (s *Service) serveNodeCall(ctx context.Context, call nodeCall) (completed []ids.Shard, err error) {
+func (s *Service) serveNodeCall(ctx context.Context, call nodeCall, reply *nodeReply) (err error) {
 	if call.Proposed != nil {
-		archive, err := s.options.Archives.OpenArchive(*call.Proposed)
-		if err != nil {
-			return nil, err
-		}
-		return nil, runUntilCanceled(ctx, archive.CheckIdentity)
+		return s.serveProbe(ctx, call)
 	}
 	summaries, _ := s.options.Shards.GetSummaries(ctx) // The caller asks again for the shards that are missing.
+	if call.ListsFormerArchives {
+		reply.FormerArchives = listFormerArchives(summaries, getIdentity(s.options.Archives.GetAttachment()))
+		return nil
+	}
 	for _, summary := range summaries {
 		id, isComplete := ids.Shard(summary.Shard), true
 		if !call.ConfirmsLoss {
-			var failure error
-			isComplete, failure = s.pollAdoption(id, call.AdoptedArchiveID, summary.Header)
-			err = errors.Join(err, failure)
+			walk, failure := s.pollAdoption(id, call.AdoptedArchiveID, summary.Header)
+			if isComplete, err = walk != nil, errors.Join(err, failure); isComplete {
+				reply.UnreadableFiles = append(reply.UnreadableFiles, walk.unreadableFiles...)
+			}
 		} else if summary.Header.GetFormerArchiveId() != 0 {
 			isComplete = s.options.Shards.CommitArchiveChange(ctx, id, &shard.ArchiveChange{ConfirmsArchiveLoss: true}) == nil
 		}
 		if isComplete {
-			completed = append(completed, id)
+			reply.CompletedShards = append(reply.CompletedShards, id)
 		}
 	}
-	return completed, err
+	return err
+}
+
+func getIdentity(attachment sitearchive.Attachment) shard.ArchiveIdentity {
+	return shard.ArchiveIdentity{ID: attachment.ID, Generation: attachment.Generation, IsConfigured: attachment.IsConfigured}
+}
+
+func listFormerArchives(summaries []*shard.Summary, attached shard.ArchiveIdentity) map[ids.Shard]formerArchive {
+	formerArchives := map[ids.Shard]formerArchive{}
+	for _, summary := range summaries {
+		if header := summary.Header; header.GetProtocol() != nil {
+			former := formerArchive{ArchiveIdentity: header.GetFormerArchive(), IsAwaited: header.FindAwaitedArchiveID(attached) != 0}
+			if former.ID == 0 && former.IsAwaited {
+				former.ArchiveIdentity = header.GetAdoptedArchive()
+			}
+			formerArchives[ids.Shard(summary.Shard)] = former
+		}
+	}
+	return formerArchives
+}
+
+// findFormerArchive asks each shard once. It prefers an archive that is awaited.
+func (s *Service) findFormerArchive(ctx context.Context) (newest formerArchive) {
+	hasAnswered := map[ids.Shard]bool{}
+	for _, reply := range s.callNodes(ctx, nodeCall{ListsFormerArchives: true}) {
+		for id, former := range reply.FormerArchives {
+			hasAnswered[id] = true
+			isNewer := former.ID != 0 && (newest.ID == 0 || former.Generation > newest.Generation)
+			if former.IsAwaited && !newest.IsAwaited || former.IsAwaited == newest.IsAwaited && isNewer {
+				newest = former
+			}
+		}
+	}
+	newest.isKnown = len(hasAnswered) == s.options.ShardCount
+	return newest
 }

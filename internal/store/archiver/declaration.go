@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"serafin.example/store/internal/archive/sitearchive"
@@ -21,10 +23,15 @@ const (
 	// adoptionTimeout ends a declaration's wait for the adoptions, which continue.
 	adoptionTimeout      = time.Minute
 	adoptionPollInterval = 200 * time.Millisecond
+	// With more than maxUnreadableFiles in a shard, the store counts as failing.
+	maxUnreadableFiles = 1024
 )
 
 // adoptionScope identifies an owed list and an archive. A reseeded shard has another detachNumber.
-type adoptionScope struct{ archiveID, detachNumber, lastOwedSequence uint64 }
+type adoptionScope struct {
+	attachment                     sitearchive.Attachment
+	detachNumber, lastOwedSequence uint64
+}
 
 // adoption is a walk over a shard's owed list that commits the locator of each envelope with a bundle. Service.mutex guards it.
 type adoption struct {
@@ -32,17 +39,21 @@ type adoption struct {
 	// endTime is zero while it runs.
 	endTime time.Time
 	err     error
+	// unreadableFiles are the files of the envelopes with a bundle that the store cannot read.
+	unreadableFiles []ids.FileKey
 }
 
 // SelectLostFiles implements shardhost.Archiver.
 func (s *Service) SelectLostFiles(ctx context.Context, id ids.Shard, batch shard.OwedBatch, absent []ids.FileInfo) ([]ids.FileInfo, error) {
-	attachedID := s.options.Archives.GetAttachment().ID
-	if batch.FormerArchiveID != 0 && batch.FormerArchiveID != attachedID {
-		return nil, problem.Unavailablef(problem.ReasonFileUnavailable,
-			"site %[1]s had archive %[2]s, which may hold the files that it lacks; attach it with `serafin archive attach %[1]s`, or attach an empty one and run `serafin archive confirm-loss %[1]s`",
-			s.options.Transport.GetSelf().GetSite(), sitearchive.FormatID(batch.FormerArchiveID))
+	attachment := s.options.Archives.GetAttachment()
+	var header *shard.Header
+	if err := s.options.Shards.ReadShard(ctx, id, func(rows shard.Reader) { header = shard.ReadHeader(rows) }); err != nil {
+		return nil, err
 	}
-	if attachedID == 0 {
+	if err := s.checkNotAwaited(header, attachment); err != nil {
+		return nil, err
+	}
+	if attachment.ID == 0 {
 		return absent, nil
 	}
 	current, err := s.openSession(id)
@@ -55,16 +66,26 @@ func (s *Service) SelectLostFiles(ctx context.Context, id ids.Shard, batch shard
 	return absent, nil
 }
 
+func (s *Service) checkNotAwaited(header *shard.Header, attachment sitearchive.Attachment) error {
+	if awaitedID := header.FindAwaitedArchiveID(getIdentity(attachment)); awaitedID != 0 {
+		return problem.Unavailablef(problem.ReasonFileUnavailable,
+			"site %[1]s had archive %[2]s, which may hold the files that it lacks; attach its latest location with `serafin archive attach %[1]s`, or attach an empty one and run `serafin archive confirm-loss %[1]s`",
+			s.options.Transport.GetSelf().GetSite(), sitearchive.FormatID(awaitedID))
+	}
+	return nil
+}
+
 func (s *session) selectLostFiles(ctx context.Context, batch shard.OwedBatch, absent []ids.FileInfo) ([]ids.FileInfo, error) {
 	// A file may be in the bundle of any envelope that lists it, so all shards need their locators first.
 	if err := s.requestIdentity(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.waitForAdoptions(ctx); err != nil {
+	unreadableFiles, err := s.waitForAdoptions(ctx)
+	if err != nil {
 		return nil, err
 	}
 	keys := getEnvelopeKeys(batch.Records)
-	results, err := s.adoptBundles(ctx, keys)
+	results, _, err := s.adoptBundles(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -82,6 +103,9 @@ func (s *session) selectLostFiles(ctx context.Context, batch shard.OwedBatch, ab
 				continue
 			}
 			isNeededHot[key] = true
+			if wasArchived[key] = slices.Contains(unreadableFiles, key); wasArchived[key] {
+				continue
+			}
 			if wasArchived[key], err = s.mayHaveArchived(ctx, source, key); err != nil {
 				return nil, err
 			}
@@ -108,90 +132,120 @@ func (s *session) mayHaveArchived(ctx context.Context, source *shard.ArchiveEnve
 	}), err
 }
 
-// adoptBundles fails unless the archive has answered for each of keys.
-func (s *session) adoptBundles(ctx context.Context, keys []ids.EnvelopeKey) (locateResults, error) {
-	results, err := s.locateEnvelopes(ctx, keys, (*session).adoptBundle, func(results locateResults, change *shard.ArchiveChange) {
+// adoptBundles fails unless the archive has answered for each of keys. It also returns the files that an unreadable bundle may contain.
+func (s *session) adoptBundles(ctx context.Context, keys []ids.EnvelopeKey) (locateResults, []ids.FileKey, error) {
+	var unreadableKeys sync.Map
+	adoptBundle := func(s *session, ctx context.Context, source *shard.ArchiveEnvelope) (*shard.Locator, error) {
+		found, err := s.findBundles(ctx, source)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(found, foundBundle.mayContainAnyFile) {
+			unreadableKeys.Store(source.Key, true)
+		}
+		return s.adoptBundle(source, found), nil
+	}
+	results, err := s.locateEnvelopes(ctx, keys, adoptBundle, func(results locateResults, change *shard.ArchiveChange) {
 		for _, adopted := range change.Locators {
 			if adopted.Next.IsDamaged {
 				change.AddedDueRows = append(change.AddedDueRows, s.newDueRow(results[ids.EnvelopeKey(adopted.EnvelopeKey)].source))
 			}
 		}
 	})
-	for _, result := range results {
+	var unreadableFiles []ids.FileKey
+	for key, result := range results {
 		err = cmp.Or(err, result.err)
+		if _, isUnreadable := unreadableKeys.Load(key); isUnreadable {
+			for _, file := range result.source.Files {
+				unreadableFiles = append(unreadableFiles, file.Key)
+			}
+		}
 	}
-	return results, err
+	return results, unreadableFiles, err
 }
 
-func (s *session) waitForAdoptions(ctx context.Context) error {
+func (s *session) waitForAdoptions(ctx context.Context) (unreadableFiles []ids.FileKey, err error) {
 	ctx, cancel := context.WithTimeout(ctx, adoptionTimeout)
 	defer cancel()
-	if err := s.callAllShards(ctx, nodeCall{AdoptedArchiveID: s.archive.ID}); err != nil {
-		return fmt.Errorf("search the archive for the owed envelopes: %w", err)
+	if unreadableFiles, err = s.callAllShards(ctx, nodeCall{AdoptedArchiveID: s.archive.ID}); err != nil {
+		return nil, fmt.Errorf("search the archive for the owed envelopes: %w", err)
 	}
-	return nil
+	return unreadableFiles, nil
 }
 
 // callAllShards repeats call until the leader of each shard has completed it, or a node fails.
-func (s *Service) callAllShards(ctx context.Context, call nodeCall) error {
-	isComplete := map[ids.Shard]bool{}
+func (s *Service) callAllShards(ctx context.Context, call nodeCall) (unreadableFiles []ids.FileKey, err error) {
+	isComplete, isUnreadable := map[ids.Shard]bool{}, map[ids.FileKey]bool{}
 	for {
 		for node, reply := range s.callNodes(ctx, call) {
 			if reply.Error != "" {
-				return fmt.Errorf("node %s: %s", node, reply.Error)
+				return nil, fmt.Errorf("node %s: %s", node, reply.Error)
 			}
 			for _, id := range reply.CompletedShards {
 				isComplete[id] = true
 			}
+			for _, key := range reply.UnreadableFiles {
+				isUnreadable[key] = true
+			}
 		}
 		if len(isComplete) == s.options.ShardCount {
-			return nil
+			return slices.Collect(maps.Keys(isUnreadable)), nil
 		}
 		if clock.Sleep(ctx, adoptionPollInterval) != nil {
-			return fmt.Errorf("%d of %d shards have finished; repeat the command", len(isComplete), s.options.ShardCount)
+			return nil, fmt.Errorf("%d of %d shards have finished; repeat the command", len(isComplete), s.options.ShardCount)
 		}
 	}
 }
 
-// pollAdoption starts the adoption of a led shard unless it runs or has just ended. It returns a failure once.
-func (s *Service) pollAdoption(id ids.Shard, archiveID uint64, header *shard.Header) (isComplete bool, err error) {
+// pollAdoption starts the adoption of a led shard unless it runs or has just ended. It returns a failure once, and nil until the adoption is complete.
+func (s *Service) pollAdoption(id ids.Shard, archiveID uint64, header *shard.Header) (completed *adoption, err error) {
 	if header.GetOwed().GetRecordCount() == 0 || header.GetProtocol() == nil {
-		return true, nil
+		return &adoption{}, nil
 	}
 	current, err := s.openSession(id)
 	if err != nil || current.archive.ID != archiveID {
-		return false, cmp.Or(err, errAttachmentChanged)
+		return nil, cmp.Or(err, errAttachmentChanged)
 	}
-	scope := adoptionScope{archiveID, header.Protocol.DetachNumber, header.Owed.LastSequence}
+	if err := s.checkNotAwaited(header, current.archive.Attachment); err != nil {
+		return nil, err
+	}
+	scope := adoptionScope{current.archive.Attachment, header.Protocol.DetachNumber, header.Owed.LastSequence}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch walk := s.adoptions[id]; {
 	case walk == nil:
 	case walk.endTime.IsZero():
-		return false, nil
+		return nil, nil
 	case walk.err != nil && time.Since(walk.endTime) < pollInterval && !isInterruption(walk.err):
-		return false, walk.err
+		return nil, walk.err
 	case walk.err == nil && walk.scope == scope:
-		return true, nil
+		return walk, nil
 	}
 	walk := &adoption{scope: scope}
 	s.adoptions[id] = walk
 	go func() {
-		err := current.adoptOwedBundles(s.lifetime)
+		unreadableFiles, err := current.adoptOwedBundles(s.lifetime)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		walk.endTime, walk.err = time.Now(), err
+		walk.endTime, walk.unreadableFiles, walk.err = time.Now(), unreadableFiles, err
 	}()
-	return false, nil
+	return nil, nil
 }
 
-func (s *session) adoptOwedBundles(ctx context.Context) error {
-	err := s.adoptArchive(ctx)
+func (s *session) adoptOwedBundles(ctx context.Context) (unreadableFiles []ids.FileKey, err error) {
+	err = s.adoptArchive(ctx)
+	isUnreadable := map[ids.FileKey]bool{}
 	for cursor, isFirstPage := []byte(nil), true; err == nil && (isFirstPage || cursor != nil); isFirstPage = false {
 		var records []*shard.OwedRecord
 		if err = s.readShard(ctx, func(rows shard.Reader) { records, cursor = shard.ListOwedRecords(rows, cursor) }); err == nil {
-			_, err = s.adoptBundles(ctx, getEnvelopeKeys(records))
+			_, unreadableFiles, err = s.adoptBundles(ctx, getEnvelopeKeys(records))
+		}
+		for _, key := range unreadableFiles {
+			isUnreadable[key] = true
+		}
+		if len(isUnreadable) > maxUnreadableFiles {
+			return nil, fmt.Errorf("the store cannot read the bundles of over %d files of shard %d", maxUnreadableFiles, s.shard)
 		}
 	}
-	return err
+	return slices.Collect(maps.Keys(isUnreadable)), err
 }

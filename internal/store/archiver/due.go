@@ -22,17 +22,22 @@ func (s *session) getDueTime() (timeUnixMicro int64) {
 }
 
 func (s *session) needsBackfill(_ shard.Reader, state *shard.ArchiveState) bool {
-	return state.GetArchiveId() != s.archive.ID || state.BackfillCursor != nil
+	return s.needsAdoption(state) || state.BackfillCursor != nil
+}
+
+func (s *session) needsAdoption(state *shard.ArchiveState) bool {
+	adopted, attached := (&shard.Header{Archive: state}).GetAdoptedArchive(), getIdentity(s.archive.Attachment)
+	return adopted.ID != attached.ID || attached.Generation != 0 && adopted != attached && !attached.IsOutdatedCopyOf(adopted)
 }
 
 // adoptArchive makes the session's archive that of the shard.
 func (s *session) adoptArchive(ctx context.Context) error {
-	var adoptedID uint64
-	err := s.readShard(ctx, func(rows shard.Reader) { adoptedID = shard.ReadHeader(rows).Archive.GetArchiveId() })
-	if err != nil || adoptedID == s.archive.ID {
+	var needsAdoption bool
+	err := s.readShard(ctx, func(rows shard.Reader) { needsAdoption = s.needsAdoption(shard.ReadHeader(rows).Archive) })
+	if err != nil || !needsAdoption {
 		return err
 	}
-	return s.commitChange(ctx, &shard.ArchiveChange{IsAdoption: true})
+	return s.commitChange(ctx, &shard.ArchiveChange{IsAdoption: true, Generation: getIdentity(s.archive.Attachment).EncodeGeneration()})
 }
 
 // backfillDueRows visits the envelopes that had ended before the shard adopted the archive.

@@ -18,6 +18,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/domain/storeapi"
+	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -27,7 +28,11 @@ type foundBundle struct {
 	// table is empty if the manifest is damaged.
 	table    bundle.FileTable
 	isIntact bool
+	// isUnreadable means that two reads have failed while the store has answered.
+	isUnreadable bool
 }
+
+func (b foundBundle) mayContainAnyFile() bool { return b.isUnreadable && len(b.table) == 0 }
 
 // progressReader keeps the watchdog of ctx from expiring while bytes flow.
 type progressReader struct {
@@ -81,8 +86,17 @@ func (s *session) findBundles(ctx context.Context, source *shard.ArchiveEnvelope
 	for index := range found {
 		each := &found[index]
 		manifest, err := s.verifyBundle(ctx, source.Key, each.Name)
-		if each.isIntact = manifest != nil; err == nil && !each.isIntact {
+		if err != nil && ctx.Err() == nil {
+			manifest, err = s.verifyBundle(ctx, source.Key, each.Name)
+		}
+		if each.isIntact = manifest != nil; !each.isIntact {
+			verifyErr := err
 			manifest, err = s.readBundle(ctx, source.Key, each.Name, bundle.ReadManifest)
+			if cause := cmp.Or(verifyErr, err); cause != nil {
+				if each.isUnreadable, err = true, cmp.Or(context.Cause(ctx), s.checkIdentity(ctx)); err == nil {
+					slog.Warn("the store cannot read a bundle", "key", s.archive.GetBundleKey(source.Key, each.Name.String()), "error", cause)
+				}
+			}
 		}
 		switch {
 		case err != nil:
@@ -101,7 +115,7 @@ func (s *session) findBundles(ctx context.Context, source *shard.ArchiveEnvelope
 func listRequiredFiles(source *shard.ArchiveEnvelope, found []foundBundle) (required []ids.FileInfo) {
 	located := parseFileTable(source.Locator)
 	for _, file := range source.Files {
-		if containsFile(located, file.Key) || slices.ContainsFunc(found, func(each foundBundle) bool { return containsFile(each.table, file.Key) }) {
+		if containsFile(located, file.Key) || slices.ContainsFunc(found, func(each foundBundle) bool { return each.mayContainAnyFile() || containsFile(each.table, file.Key) }) {
 			required = append(required, file)
 		}
 	}
@@ -142,19 +156,18 @@ func (s *session) archiveNewEnvelope(ctx context.Context, source *shard.ArchiveE
 	return s.archiveEnvelope(ctx, source)
 }
 
-// adoptBundle is a locateFunc that needs neither the peer nor a write. Without a complete bundle it takes the largest, as damaged.
-func (s *session) adoptBundle(ctx context.Context, source *shard.ArchiveEnvelope) (*shard.Locator, error) {
-	found, err := s.findBundles(ctx, source)
+// adoptBundle is like a locateFunc, but needs neither the peer nor a write. Without a complete bundle it takes the largest, as damaged.
+func (s *session) adoptBundle(source *shard.ArchiveEnvelope, found []foundBundle) *shard.Locator {
 	if complete := selectCompleteBundle(source, found); complete != nil {
-		return s.newLocator(complete.Name, complete.Size, complete.table), nil
+		return s.newLocator(complete.Name, complete.Size, complete.table)
 	}
 	index := slices.IndexFunc(found, func(each foundBundle) bool { return len(each.table) > 0 })
 	if index < 0 || source.Locator.GetArchiveId() == s.archive.ID {
-		return nil, err
+		return nil
 	}
 	locator := s.newLocator(found[index].Name, found[index].Size, found[index].table)
 	locator.IsDamaged = true
-	return locator, nil
+	return locator
 }
 
 // writeBundle returns nil and no error if the envelope has no files, or must not get its first bundle yet.
@@ -175,6 +188,10 @@ func (s *session) writeBundle(ctx context.Context, key ids.EnvelopeKey, found []
 	if err := s.archive.Store.Put(ctx, s.archive.GetBundleKey(key, built.Name.String()), built.Size, body); err != nil {
 		return nil, err
 	}
+	// The locator settles owed files, so the bundle may become the site's only copy without an eviction.
+	if manifest, err := s.verifyBundle(ctx, key, built.Name); manifest == nil {
+		return nil, fmt.Errorf("read the new bundle back: %w", cmp.Or(err, bundle.ErrDamaged))
+	}
 	return s.newLocator(built.Name, built.Size, built.Files), nil
 }
 
@@ -187,7 +204,7 @@ func (s *session) buildBundle(ctx context.Context, source *shard.ArchiveEnvelope
 	required, tenant := listRequiredFiles(source, found), source.Key.GetTenant()
 	input := bundle.Source{
 		Header:         bundle.Header{EnvelopeKey: source.Key, Version: source.Version, StepHash: source.StepHash, Record: record},
-		SpoolDirectory: s.options.SpoolDirectory,
+		SpoolDirectory: s.options.SpoolDirectory, RunSpoolWrite: s.runSpoolWrite,
 		Open: func(ctx context.Context, content bundle.Content) (io.ReadCloser, error) {
 			body, err := s.openFile(ctx, source.Key, ids.FileInfo{Key: ids.NewFileKey(tenant, content.Hash), Size: content.Size}, found)
 			return progressReader{body, ctx}, err
@@ -219,6 +236,14 @@ func (s *session) buildBundle(ctx context.Context, source *shard.ArchiveEnvelope
 		}
 		slog.Warn("archiving an envelope without a lost file", "envelope_id", source.Key.GetID().String(), "error", err)
 	}
+}
+
+// runSpoolWrite leaves the disk its margin, so that archiving never makes a node refuse uploads.
+func (s *Service) runSpoolWrite(byteCount int, write func() error) error {
+	if !s.options.Packs.HasSpaceMargin() {
+		return pack.ErrDiskFull
+	}
+	return s.options.Packs.RunChargedWrite(byteCount, write)
 }
 
 // openFile prefers an intact copy in one of found, so that only the damaged files of a bundle cross the link.

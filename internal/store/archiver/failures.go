@@ -6,17 +6,16 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"serafin.example/store/internal/archive/sitearchive"
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/records/shard"
 )
 
-const (
-	// identityTimeout bounds the time for which a hung archive delays a drain, which then avoids it.
-	identityTimeout       = 3 * time.Second
-	identityCheckInterval = time.Minute
-)
+// identityTimeout bounds the time for which a hung archive delays a drain, which then avoids it.
+const identityTimeout = 3 * time.Second
 
 // identityKey holds the result of the latest check of the archive's identity.
 var identityKey = taskKey{name: "identity"}
@@ -91,30 +90,45 @@ func (s *session) checkIdentity(ctx context.Context) error {
 }
 
 func (s *session) requestIdentity(ctx context.Context) error {
+	return s.runIdentityCheck(ctx, s.archive.CheckIdentity)
+}
+
+func (s *session) runIdentityCheck(ctx context.Context, check func(context.Context) error) error {
 	requestCtx, cancel := context.WithTimeout(ctx, identityTimeout)
 	defer cancel()
-	err := runUntilCanceled(requestCtx, func(ctx context.Context) error {
-		if err := s.identitySlots.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer s.identitySlots.Release(1)
-		return s.archive.CheckIdentity(ctx)
-	})
-	if ctx.Err() == nil {
+	err := runUntilCanceled(requestCtx, s.archive, check)
+	if ctx.Err() == nil && s.options.Archives.GetAttachment().HasSameStore(s.archive.Attachment) {
+		s.archive.SetStalled(err != nil && requestCtx.Err() != nil)
 		s.failures.recordResult(identityKey, err)
+		s.checkedStore.Store(&s.archive.Attachment)
 	}
 	return err
 }
 
+// watchIdentity checks the identity every pollInterval. Each check that a hung mount still blocks delays the next by as much again.
 func (s *Service) watchIdentity() {
-	for lastCheckTime := (time.Time{}); clock.Sleep(s.lifetime, pollInterval) == nil; {
-		if s.failures.getError(identityKey) == nil && time.Since(lastCheckTime) < identityCheckInterval {
+	var watched sitearchive.Attachment
+	var blockedCount *atomic.Int64
+	var lastCheckTime time.Time
+	for ; s.lifetime.Err() == nil; _ = clock.Sleep(s.lifetime, pollInterval) {
+		current, err := s.openSession(0)
+		if err != nil {
+			s.failures.recordResult(identityKey, err)
 			continue
 		}
-		lastCheckTime = time.Now()
-		if current, err := s.openSession(0); err != nil {
-			s.failures.recordResult(identityKey, err)
-		} else if current.requestIdentity(s.lifetime) != nil {
+		if !watched.HasSameStore(current.archive.Attachment) {
+			watched, blockedCount = current.archive.Attachment, new(atomic.Int64)
+		}
+		if time.Since(lastCheckTime) < time.Duration(blockedCount.Load())*pollInterval {
+			continue
+		}
+		runningCount := blockedCount
+		err = current.runIdentityCheck(s.lifetime, func(ctx context.Context) error {
+			runningCount.Add(1)
+			defer runningCount.Add(-1)
+			return current.archive.CheckIdentity(ctx)
+		})
+		if lastCheckTime = time.Now(); err != nil {
 			s.options.Archives.DiscardStore()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"serafin.example/store/internal/archive/bundle"
+	"serafin.example/store/internal/archive/sitearchive"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/flow/pacing"
@@ -153,7 +154,7 @@ func (s *session) runInSlot(ctx context.Context, work func(context.Context) erro
 	}
 	workCtx, cancel := watchdog.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	err := runUntilCanceled(workCtx, work)
+	err := runUntilCanceled(workCtx, s.archive, work)
 	if err != nil {
 		// If the whole archive has failed, the rest of the batch need not wait for it.
 		_ = s.checkIdentity(ctx)
@@ -162,15 +163,9 @@ func (s *session) runInSlot(ctx context.Context, work func(context.Context) erro
 }
 
 // runUntilCanceled leaves work running if ctx ends, because a system call on a hung mount does not return.
-func runUntilCanceled(ctx context.Context, work func(context.Context) error) error {
-	results := make(chan error, 1)
-	go func() { results <- work(ctx) }()
-	select {
-	case err := <-results:
-		return err
-	case <-ctx.Done():
-		return fmt.Errorf("wait for the archive: %w", context.Cause(ctx))
-	}
+func runUntilCanceled(ctx context.Context, archive *sitearchive.Archive, work func(context.Context) error) error {
+	_, err := sitearchive.RunRequest(ctx, archive, func() (struct{}, error) { return struct{}{}, work(ctx) })
+	return err
 }
 
 // listBundledFiles returns the files whose bytes the bundle of locator, which may be nil, contains.

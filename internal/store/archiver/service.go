@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,6 +17,7 @@ import (
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/files/blob"
+	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
@@ -44,6 +46,7 @@ type Options struct {
 	ShardCount     int
 	Archives       *sitearchive.Provider
 	Files          *blob.Service
+	Packs          *pack.Store
 	Budget         *pacing.BackgroundBudget
 	SpoolDirectory string
 	// GetTime returns the cluster's agreed time.
@@ -81,8 +84,10 @@ type Service struct {
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
 	failures failureTable
-	// batchTurn and scrubTurn let one shard work at a time. The other two have maxOpenEnvelopes slots.
-	batchTurn, scrubTurn, envelopeSlots, identitySlots *semaphore.Weighted
+	// batchTurn and scrubTurn let one shard work at a time. envelopeSlots has maxOpenEnvelopes slots.
+	batchTurn, scrubTurn, envelopeSlots *semaphore.Weighted
+	// checkedStore is the latest store whose identity was checked, or nil.
+	checkedStore atomic.Pointer[sitearchive.Attachment]
 	// locatorLocks, by shard, keep the archiving and the drain from copying one envelope twice.
 	locatorLocks []*semaphore.Weighted
 	suspects     chan ids.EnvelopeKey
@@ -107,8 +112,7 @@ type session struct {
 func New(options Options) *Service {
 	s := &Service{
 		options: options, batchTurn: semaphore.NewWeighted(1), scrubTurn: semaphore.NewWeighted(1), envelopeSlots: semaphore.NewWeighted(maxOpenEnvelopes),
-		identitySlots: semaphore.NewWeighted(maxOpenEnvelopes),
-		suspects:      make(chan ids.EnvelopeKey, maxSuspectCount), isRunning: map[taskKey]bool{}, adoptions: map[ids.Shard]*adoption{}, isSuspect: map[ids.EnvelopeKey]bool{},
+		suspects: make(chan ids.EnvelopeKey, maxSuspectCount), isRunning: map[taskKey]bool{}, adoptions: map[ids.Shard]*adoption{}, isSuspect: map[ids.EnvelopeKey]bool{},
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	for range options.ShardCount {
@@ -128,7 +132,7 @@ func (s *Service) Start() {
 		default:
 		}
 	})
-	s.startWorker(s.attachConfiguredArchive)
+	s.startWorker(s.maintainAttachment)
 	s.startWorker(s.verifySuspects)
 	s.startWorker(func() {
 		for s.options.Archives.GetAttachment().ID == 0 {
@@ -229,6 +233,9 @@ func (s *session) readShard(ctx context.Context, read func(shard.Reader)) error 
 }
 
 func (s *session) commitChange(ctx context.Context, change *shard.ArchiveChange) error {
+	if !s.options.Archives.GetAttachment().HasSameStore(s.archive.Attachment) {
+		return errAttachmentChanged
+	}
 	change.ArchiveId = s.archive.ID
 	return s.options.Shards.CommitArchiveChange(ctx, s.shard, change)
 }

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"fmt"
 	"time"
 
 	"serafin.example/store/internal/archive/sitearchive"
@@ -26,6 +27,19 @@ func (s *Service) GetStatus() *archiveapi.Status {
 	return status
 }
 
+// GetNodeView sends no request.
+func (s *Service) GetNodeView() archiveapi.NodeView {
+	record, self := s.options.SiteMap.GetMap().GetArchive(), s.options.Transport.GetSelf()
+	view := archiveapi.NodeView{ArchiveID: record.GetId(), MoveTimeUnixMicro: record.GetMoveTimeUnixMicro()}
+	checked := s.checkedStore.Load()
+	if err := s.failures.getError(identityKey); err != nil {
+		view.Error = fmt.Sprintf("node %s: %v", self, err)
+	} else if record != nil && (checked == nil || !checked.HasSameStore(s.options.Archives.GetAttachment())) {
+		view.Error = fmt.Sprintf("node %s has not checked its identity yet", self)
+	}
+	return view
+}
+
 func readShardStatus(rows shard.Reader, attachment sitearchive.Attachment, now time.Time) *archiveapi.Status {
 	header := shard.ReadHeader(rows)
 	state := header.GetArchive()
@@ -33,11 +47,14 @@ func readShardStatus(rows shard.Reader, attachment sitearchive.Attachment, now t
 		ShardCount: 1, EnvelopeCount: state.GetLocatorCount(), ByteCount: state.GetBundleByteCount(), DamagedCount: state.GetDamagedLocatorCount(),
 		UnknownCount: state.GetAudit().GetCompletedUnknownCount(),
 	}
-	if formerID := header.FindFormerArchiveID(attachment.ID != 0); formerID != 0 && formerID != attachment.ID {
-		status.AwaitedArchiveID = sitearchive.FormatID(formerID)
+	if awaitedID := header.FindAwaitedArchiveID(getIdentity(attachment)); awaitedID != 0 {
+		status.AwaitedArchiveID = sitearchive.FormatID(awaitedID)
 	}
 	if attachment.ID == 0 {
 		return status
+	}
+	if state.MayHaveVoidLocators(attachment.ID) {
+		status.DamagedCount = status.EnvelopeCount
 	}
 	if state.GetArchiveId() != attachment.ID || state.BackfillCursor != nil {
 		status.BackfillingShardCount = 1

@@ -14,8 +14,8 @@ import (
 
 	"serafin.example/store/internal/archive/bundle"
 	"serafin.example/store/internal/archive/objectstore"
+	"serafin.example/store/internal/archive/sitearchive"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/records/shard"
@@ -28,6 +28,8 @@ const (
 	maxArchiveReads    = 128
 	// downloadSearchTimeout leaves a download the time to ask the peer site if a shard has no leader.
 	downloadSearchTimeout = 3 * ledShardTimeout
+	// uploadSearchTimeout bounds the delay of an upload while a shard has no leader.
+	uploadSearchTimeout = downloadSearchTimeout
 	// maxDownloadSearches bounds a node's downloads that wait for a search of the locators.
 	maxDownloadSearches = 1024
 )
@@ -39,6 +41,7 @@ type archiveReader struct {
 	downloadSearches, otherSearches *referenceBatcher
 	waitingDownloads                *admission.Budget
 	readSlots                       *semaphore.Weighted
+	bundleChecks                    *bundleCheckTable
 }
 
 func newArchiveReader(records *fileRecords) *archiveReader {
@@ -52,7 +55,7 @@ func newArchiveReader(records *fileRecords) *archiveReader {
 	return &archiveReader{
 		fileRecords: records, downloadSearches: newBatcher(downloadSearchTimeout), otherSearches: newBatcher(fileRequestTimeout),
 		waitingDownloads: admission.NewBudget(maxDownloadSearches, admission.CauseRequestCount, "searches for archived files"),
-		readSlots:        semaphore.NewWeighted(maxArchiveReads),
+		readSlots:        semaphore.NewWeighted(maxArchiveReads), bundleChecks: newBundleCheckTable(),
 	}
 }
 
@@ -74,16 +77,30 @@ func (s *EnvelopeService) FindArchivedFiles(ctx context.Context, hint ids.Envelo
 func (a *archiveReader) findForDownload(ctx context.Context, hint ids.EnvelopeKey, key ids.FileKey) (blob.ArchivedFile, error) {
 	keys := []ids.FileKey{key}
 	files := a.findInEnvelope(ctx, hint, keys)
-	if files[0] != nil {
+	if isIntact(files[0]) {
 		return files[0], nil
 	}
 	account := admission.Account{Tenant: key.GetTenant(), Class: admission.ClassDownload}
 	if err := a.waitingDownloads.ReserveAmount(account, 1); err != nil {
+		if files[0] != nil {
+			return files[0], nil
+		}
 		return nil, err
 	}
 	defer a.waitingDownloads.ReleaseAmount(account, 1)
 	_ = a.searchShards(ctx, a.downloadSearches, keys, files) // The check of the references decides between 404 and 503.
 	return files[0], nil
+}
+
+// isArchived reports whether an intact bundle of this site is known to hold the file.
+func (a *archiveReader) isArchived(ctx context.Context, key ids.FileKey) bool {
+	files := make([]blob.ArchivedFile, 1)
+	if a.hasArchive() {
+		ctx, cancel := context.WithTimeout(ctx, uploadSearchTimeout)
+		defer cancel()
+		_ = a.searchShards(ctx, a.downloadSearches, []ids.FileKey{key}, files) // No upload fails for a shard without a leader.
+	}
+	return isIntact(files[0])
 }
 
 // findInEnvelope returns one element per key, which is nil unless the envelope's shard has answered with a location.
@@ -105,16 +122,18 @@ func (a *archiveReader) findInEnvelope(ctx context.Context, envelope ids.Envelop
 	return files
 }
 
-// searchShards fills the nil elements of files. It fails unless every shard has answered for those that stay nil.
+func isIntact(file blob.ArchivedFile) bool { return file != nil && !file.IsDamaged() }
+
+// searchShards fills the nil elements of files, and replaces damaged ones by intact ones. It fails unless every shard has answered for those that stay nil or damaged.
 func (a *archiveReader) searchShards(ctx context.Context, batcher *referenceBatcher, keys []ids.FileKey, files []blob.ArchivedFile) (failure error) {
 	lookups := &referenceLookups{batcher: batcher}
 	for index, key := range keys {
-		if files[index] == nil {
+		if !isIntact(files[index]) {
 			lookups.startLookup(key)
 		}
 	}
 	for index, key := range keys {
-		if files[index] != nil {
+		if isIntact(files[index]) {
 			continue
 		}
 		batch := lookups.startLookup(key).batch
@@ -123,7 +142,10 @@ func (a *archiveReader) searchShards(ctx context.Context, batcher *referenceBatc
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if files[index] = a.selectLocation(batch.reply, key); files[index] == nil && batch.err != nil {
+		if found := a.selectLocation(batch.reply, key); files[index] == nil || isIntact(found) {
+			files[index] = found
+		}
+		if !isIntact(files[index]) && batch.err != nil {
 			failure = batch.err
 		}
 	}
@@ -153,17 +175,28 @@ func (f archivedFile) IsDamaged() bool { return f.location.IsDamaged }
 func (f archivedFile) ReadRange(ctx context.Context, offset, length int64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, archiveReadTimeout)
 	defer cancel()
-	return syncutil.RunDetached(ctx, f.reader.readSlots, func() ([]byte, error) { return f.readBundle(ctx, offset, length) })
+	return runArchiveRead(ctx, f.reader, func(archive *sitearchive.Archive) ([]byte, error) { return f.readBundle(ctx, archive, offset, length) })
 }
 
-func (f archivedFile) readBundle(ctx context.Context, offset, length int64) ([]byte, error) {
-	options, envelope := &f.reader.options, ids.EnvelopeKey(f.location.EnvelopeKey)
-	archive, err := options.Archives.GetArchive()
+// runArchiveRead runs read in one of the node's slots, unless the archive is known to hang.
+func runArchiveRead[Result any](ctx context.Context, reader *archiveReader, read func(*sitearchive.Archive) (Result, error)) (zero Result, err error) {
+	archive, err := reader.options.Archives.GetArchive()
 	if archive == nil {
-		return nil, errors.Join(errors.New("no archive is open"), err)
+		return zero, errors.Join(errors.New("no archive is open"), err)
 	}
+	if err := archive.CheckNotStalled(); err != nil {
+		return zero, err
+	}
+	if err := reader.readSlots.Acquire(ctx, 1); err != nil {
+		return zero, err
+	}
+	defer reader.readSlots.Release(1)
+	return sitearchive.RunRequest(ctx, archive, func() (Result, error) { return read(archive) })
+}
+
+func (f archivedFile) readBundle(ctx context.Context, archive *sitearchive.Archive, offset, length int64) ([]byte, error) {
 	content, err := bundle.OpenFile(ctx, func(ctx context.Context, offset, length int64) (io.ReadCloser, error) {
-		return archive.Store.Get(ctx, archive.GetBundleKey(envelope, f.location.BundleName), offset, length)
+		return archive.Store.Get(ctx, f.getBundleKey(archive), offset, length)
 	}, shardhost.GetBundleFile(f.location), offset, length)
 	var data []byte
 	if err == nil {
@@ -171,14 +204,22 @@ func (f archivedFile) readBundle(ctx context.Context, offset, length int64) ([]b
 		data = make([]byte, max(length, 0))
 		_, err = io.ReadFull(content, data)
 	}
-	if errors.Is(err, bundle.ErrDamaged) || errors.Is(err, objectstore.ErrNotFound) {
-		if !f.location.IsDamaged {
-			options.ReportBundleDamage(envelope)
-		} else if archive.CheckIdentity(ctx) == nil {
-			err = fmt.Errorf("%w: %w", blob.ErrNotInArchive, err)
-		}
+	f.reportFailure(ctx, err)
+	if f.location.IsDamaged && (errors.Is(err, bundle.ErrDamaged) || errors.Is(err, objectstore.ErrNotFound)) && archive.CheckIdentity(ctx) == nil {
+		err = fmt.Errorf("%w: %w", blob.ErrNotInArchive, err)
 	}
 	return data, err
+}
+
+func (f archivedFile) getBundleKey(archive *sitearchive.Archive) string {
+	return archive.GetBundleKey(ids.EnvelopeKey(f.location.EnvelopeKey), f.location.BundleName)
+}
+
+// reportFailure lets the shard's leader tell a damaged or unreadable bundle from an outage of the store. err may be nil.
+func (f archivedFile) reportFailure(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil && !f.location.IsDamaged {
+		f.reader.options.ReportBundleDamage(ids.EnvelopeKey(f.location.EnvelopeKey))
+	}
 }
 
 // FindEvictable implements blob.Records.

@@ -8,6 +8,7 @@ import (
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/cluster/witness"
+	"serafin.example/store/internal/domain/archiveapi"
 	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/storeapi"
@@ -45,6 +46,8 @@ type Options struct {
 	Admission    *admission.Controller
 	// HasUnmergedReplicas reports whether this node's quarantine may hold steps that the live shards lack.
 	HasUnmergedReplicas func() bool
+	// GetArchiveView does not block.
+	GetArchiveView func() archiveapi.NodeView
 	// IsDiskFull and IsSpaceScarce report whether this node has reached pack.SpaceNearReserve and pack.SpaceScarce.
 	IsDiskFull, IsSpaceScarce func() bool
 	GetFullNodes              func(ids.Site) nodehealth.FullNodes

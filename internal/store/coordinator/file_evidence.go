@@ -41,5 +41,5 @@ func (s *Summary) lacksNoFile(shardCount int) bool {
 			return false
 		}
 	}
-	return len(shards) == shardCount && s.UncoveredFileGroups == 0 && len(s.LostFileKeys) == 0
+	return len(shards) == shardCount && s.UncoveredFileGroups == 0 && len(s.LostFileKeys) == 0 && s.findArchiveObstacle() == ""
 }

@@ -42,7 +42,8 @@ func (s *EnvelopeService) PutFile(ctx context.Context, tenant ids.Tenant, conten
 		return storeapi.FileReceipt{}, err
 	}
 	defer timing.StartSpan(ctx).EndSpan(timing.StagePeerCopies, 0)
-	receipt := storeapi.FileReceipt{FileInfo: upload.FileInfo, IsNew: upload.IsNew, Durability: storeapi.TwoSite}
+	// Only the receipt counts a bundle, because the peer site owes every new hot copy.
+	receipt := storeapi.FileReceipt{FileInfo: upload.FileInfo, IsNew: upload.IsNew && !s.archive.isArchived(ctx, upload.Key), Durability: storeapi.TwoSite}
 	for {
 		if err := waitForPeerCopy(ctx, upload); !errors.Is(err, blob.ErrPeerGone) {
 			if err == nil {

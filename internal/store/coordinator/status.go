@@ -11,6 +11,7 @@ func (s *Summary) addSummary(other *Summary) {
 	s.FullNodes = append(s.FullNodes, other.FullNodes...)
 	s.ExhaustedNodes = append(s.ExhaustedNodes, other.ExhaustedNodes...)
 	s.NonvotingReplicas = append(s.NonvotingReplicas, other.NonvotingReplicas...)
+	s.ArchiveViews = append(s.ArchiveViews, other.ArchiveViews...)
 	s.SpaceMarginCount += other.SpaceMarginCount
 	s.DrainingCount += other.DrainingCount
 	s.UnreadyCount += other.UnreadyCount
@@ -48,7 +49,7 @@ func isMirroredLive(sender, receiver *shard.Header) bool {
 
 // allowsInSync tests the conditions of service.InSync that concern a whole site. s may be nil.
 func (s *Summary) allowsInSync() bool {
-	return s != nil && !s.IsWitnessRecovering && !s.IsLostFileReferenced && s.UncoveredFileGroups == 0 && !s.HasUnmergedReplicas
+	return s != nil && !s.IsWitnessRecovering && !s.IsLostFileReferenced && s.UncoveredFileGroups == 0 && !s.HasUnmergedReplicas && s.findArchiveObstacle() == ""
 }
 
 // reachesWitness needs half of the running nodes, since up to half are degraded for a lost route and lead no shard.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -68,7 +69,7 @@ func (a *StatusAggregator) GetStatus(context.Context) (storeapi.Status, error) {
 			}
 		}
 		if status.Mode == storeapi.ModeDraining {
-			status.TakeoverObstacle = findTakeoverObstacle(peer, len(a.options.GetPeerNodes()))
+			status.TakeoverObstacle = cmp.Or(findTakeoverObstacle(peer, len(a.options.GetPeerNodes())), findDrainArchiveObstacle(local, peer))
 			if peer.isDraining() {
 				status.TakeoverObstacle = "the other site is draining too; run 'serafin site resume' for one of them"
 			}
@@ -189,6 +190,7 @@ func (a *StatusAggregator) serveNodeSummary(payload []byte) ([]byte, error) {
 	}
 	summary := &Summary{Shards: shards, NodeCount: 1, IsWitnessRecovering: a.options.Witness.IsRecovering()}
 	summary.HasUnmergedReplicas = a.options.HasUnmergedReplicas()
+	summary.AddArchiveView(a.options.GetArchiveView())
 	if a.options.Witness.IsReachable() && (!request.ProbesWitness || a.options.Witness.ProbeWitness(ctx)) {
 		summary.WitnessReachableCount = 1
 	}

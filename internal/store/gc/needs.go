@@ -15,7 +15,6 @@ import (
 	"serafin.example/store/internal/archive/objectstore"
 	"serafin.example/store/internal/archive/sitearchive"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/store/shardhost"
 )
@@ -130,7 +129,7 @@ func (s *Service) verifyBundles(files []bundledFile) (isVerified []bool, err err
 func (s *Service) checkIdentity(archive *sitearchive.Archive) error {
 	ctx, cancel := context.WithTimeout(s.ctx, identityTimeout)
 	defer cancel()
-	_, err := syncutil.RunDetached(ctx, s.archiveSlots, func() (struct{}, error) { return struct{}{}, archive.CheckIdentity(ctx) })
+	_, err := sitearchive.RunRequest(ctx, archive, func() (struct{}, error) { return struct{}{}, archive.CheckIdentity(ctx) })
 	return err
 }
 
@@ -140,7 +139,11 @@ func (s *Service) readBundle(ctx context.Context, archive *sitearchive.Archive, 
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := syncutil.RunDetached(ctx, s.archiveSlots, func() (*bundle.Manifest, error) {
+	if err := s.archiveSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.archiveSlots.Release(1)
+	manifest, err := sitearchive.RunRequest(ctx, archive, func() (*bundle.Manifest, error) {
 		content, err := archive.Store.GetUncached(ctx, archive.GetBundleKey(key, bundleName))
 		if err != nil {
 			return nil, err

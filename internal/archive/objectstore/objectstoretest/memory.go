@@ -140,3 +140,10 @@ func (m *Memory) Erase(ctx context.Context, prefix string) error {
 }
 
 func (m *Memory) GetLockPeriod(context.Context) (time.Duration, error) { return m.LockPeriod, nil }
+
+// SetObject is ReplaceObjects for one object.
+func (m *Memory) SetObject(key string, content []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.objects[key] = memoryObject{bytes.Clone(content), time.Now()}
+}
