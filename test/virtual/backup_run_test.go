@@ -204,11 +204,11 @@ func TestPruneDeletesSharedFileWithItsLastEnvelope(t *testing.T) {
 func TestPruneWaitsForRunThatHasStoredOnlySharedFile(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		f, ctx := newBackupFixture(t), t.Context()
-		sendNotices(t, s.NewClient(), newRandomContent(100<<10), 1)
+		envelopeID := sendNotices(t, s.NewClient(), newRandomContent(100<<10), 1)[0]
 		paused, resumed := make(chan struct{}), make(chan struct{})
 		reportPause := sync.OnceFunc(func() { close(paused) })
 		f.store.SetFault(func(_ context.Context, operation, key string) error {
-			if operation == "put" && strings.HasPrefix(key, "envelopes/") {
+			if operation == "put" && strings.HasPrefix(key, "envelopes/") && strings.Contains(key, envelopeID[1:]) {
 				reportPause()
 				<-resumed
 			}
