@@ -75,11 +75,11 @@ func (e *operationEvaluator) evaluateEnvelopeCustody(o *operation, target *histo
 	}
 }
 
-// canAnswerForHolds is false at a former home with a change of its own, which the new home may have applied after a purge.
+// canAnswerForHolds is false at a former home with an unsettled change of its own, which the new home may have applied after a purge.
 // Otherwise the local row is current, because no change is shown or acknowledged before both sites have it.
 func (e *operationEvaluator) canAnswerForHolds(target *history) bool {
 	site := e.machine.options.Site
-	return e.protocol.GetHome(target.getBirth()) == site || e.machine.readCustodyRow(target.key).Positions[site] == 0
+	return e.protocol.GetHome(target.getBirth()) == site || e.machine.readCustodyRow(target.key).Positions[site] <= e.peer.getSettledCustodyPosition()
 }
 
 func (e *operationEvaluator) answerPolicy(o *operation) {
