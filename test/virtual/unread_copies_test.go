@@ -55,7 +55,8 @@ func damagePackedCopies(t *testing.T, s *scenario.Scenario, target string, file 
 
 // createWithCopiesOn returns an envelope and its file, which each of nodes holds.
 func createWithCopiesOn(t *testing.T, s *scenario.Scenario, nodes ...string) (envelopeID string, file history.File) {
-	for isHeld := false; !isHeld; {
+	for attempt, isHeld := 0, false; !isHeld; attempt++ {
+		require.Less(t, attempt, 500, "no file is on all of %v", nodes)
 		file, isHeld = history.NewFile(scenario.SmallFileSize), true
 		envelopeID = s.WaitForSuccess("a", s.NewCreate(file)).EnvelopeID
 		time.Sleep(100 * time.Millisecond) // The third copy follows the answer.

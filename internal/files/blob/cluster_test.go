@@ -93,6 +93,8 @@ type testCluster struct {
 	fullNodes sync.Map
 	// openErrors maps a node to the error with which its fillableFS opens streamed packs.
 	openErrors sync.Map
+	// readAgreedTime is the option of the nodes that start from now on.
+	readAgreedTime func() (time.Time, bool)
 	// misplacedGroups maps a node to its last argument of Options.RecordMisplacedGroups.
 	misplacedGroups sync.Map
 	// isPeerGone is the verdict of both sites.
@@ -179,8 +181,8 @@ func (c *testCluster) startNode(node ids.NodeID) {
 	require.NoError(c.tb, started.transport.GetClusterVersion().RaiseVersion(c.version))
 	started.Service, err = New(Options{
 		Transport: started.transport, Packs: packs, SpoolDirectory: filepath.Join(c.getDirectory(node), "spool"),
-		LossPath:     filepath.Join(c.getDirectory(node), "lost-files"),
-		GracePeriod:  testGracePeriod,
+		LossPath:    filepath.Join(c.getDirectory(node), "lost-files"),
+		GracePeriod: testGracePeriod, ReadAgreedTime: c.readAgreedTime,
 		GetPeerNodes: func() []ids.NodeID { return c.siteNodes[node.GetSite().GetPeer()] },
 		GetSiteNodes: func() []ids.NodeID { return c.siteNodes[node.GetSite()] },
 		GetPlacement: func() *placement.Files {

@@ -46,9 +46,33 @@ func newOriginTable(keys []ids.FileKey, locations []location) originTable {
 	return origins
 }
 
+// findCopyOrigins takes the peer site's proof for a file that may be a recent upload, which would otherwise lose its proof at this site
+// for good. The copy that is inside its grace period keeps the cleanup of both sites from deleting such a file meanwhile.
 func (r *Repairer) findCopyOrigins(ctx context.Context, keys []ids.FileKey) (originTable, error) {
 	locations, err := r.quorum.collectEvidence(ctx, keys)
-	return newOriginTable(keys, locations), err
+	if err != nil {
+		return nil, err
+	}
+	origins := newOriginTable(keys, locations)
+	var uncertainKeys []ids.FileKey
+	for index, key := range keys {
+		switch evidence := locations[index].evidence; {
+		case origins[key] != pack.OriginUncertain:
+		case evidence.hasUnmeasuredCopy:
+			return nil, errAgeUnmeasured
+		case evidence.mayHaveRecentUpload:
+			uncertainKeys = append(uncertainKeys, key)
+		}
+	}
+	peerCtx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	existences, _ := r.peer.fetchExistences(peerCtx, uncertainKeys) // An error leaves existenceUnknown.
+	for index, key := range uncertainKeys {
+		if existences[index] == existenceProven {
+			origins[key] = pack.OriginConfirmed
+		}
+	}
+	return origins, ctx.Err()
 }
 
 // handOffUnprovenFiles copies those of files to replicas that must not be written as an upload, and returns the others.

@@ -20,6 +20,8 @@ const (
 type missingFile struct {
 	age          time.Duration
 	isReferenced bool
+	// isReferenceUnknown means that a shard has not answered. isReferenced is then false.
+	isReferenceUnknown bool
 	// isGroupCovered means that the file was never acknowledged as being at this site.
 	isGroupCovered bool
 	// atPeer is what the copies at the peer site show.
@@ -40,19 +42,23 @@ const (
 	remedyDefer
 	// remedyKeepEvicted leaves the file to this site's archive.
 	remedyKeepEvicted
+	// remedyRetry is remedyDefer for a file that the site may need, so its group is not covered meanwhile.
+	remedyRetry
 )
 
 func (f missingFile) chooseRemedy(gracePeriod time.Duration) remedy {
-	switch {
+	switch isUnreferenced := !f.isReferenced && !f.isReferenceUnknown; {
 	case f.isEvictable && f.age >= gracePeriod:
 		return remedyKeepEvicted
 	case f.isEvictable:
 		return remedyDefer // After a purge, only a hot copy would keep a recent upload.
-	case !f.isReferenced && (f.age >= gracePeriod || f.atPeer == existenceDeleted):
+	case isUnreferenced && (f.age >= gracePeriod || f.atPeer == existenceDeleted):
 		return remedyCollect
-	case !f.isReferenced && f.atPeer == existenceUncertain:
+	case isUnreferenced && f.atPeer == existenceUncertain:
 		return remedyDefer
-	case !f.isGroupCovered || f.isReferenced && f.age >= maxInFlightAge:
+	case !f.isReferenced && f.atPeer != existenceProven:
+		return remedyRetry
+	case !f.isGroupCovered || !isUnreferenced && f.age >= maxInFlightAge:
 		return remedyOwe
 	default:
 		return remedyFetch
@@ -148,14 +154,17 @@ func (c *comparer) obtainFiles(ctx context.Context, group ids.FileGroup, files [
 	return len(files) - len(byRemedy[remedyCollect]) - len(byRemedy[remedyDefer]) - len(byRemedy[remedyKeepEvicted]), err
 }
 
-// chooseRemedies counts a file as referenced unless the shards rule that out.
+// chooseRemedies copies only a file with a reference or a proof, because the copy counts as an upload.
 func (c *comparer) chooseRemedies(ctx context.Context, group ids.FileGroup, files []*ListedFile, isEvictable []bool) map[remedy][]ids.FileInfo {
 	byRemedy := map[remedy][]ids.FileInfo{}
 	isReferenced, err := c.records.FindReferenced(ctx, getListedKeys(files))
 	existences, _ := c.Peer.fetchExistences(ctx, getListedKeys(files)) // An error leaves existenceUnknown.
 	for index, file := range files {
-		missing := missingFile{age: file.getAge(), isReferenced: err != nil || isReferenced[index], isGroupCovered: c.view.covered.hasGroup(group)}
+		missing := missingFile{age: file.getAge(), isReferenced: err == nil && isReferenced[index], isReferenceUnknown: err != nil, isGroupCovered: c.view.covered.hasGroup(group)}
 		missing.atPeer, missing.isEvictable = existences[index], isEvictable[index]
+		if !c.hasOrigins() {
+			missing.atPeer = existenceProven
+		}
 		chosen := missing.chooseRemedy(c.gracePeriod)
 		byRemedy[chosen] = append(byRemedy[chosen], ids.FileInfo{Key: ids.FileKey(file.Key), Size: file.Size})
 	}

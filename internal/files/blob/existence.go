@@ -31,16 +31,14 @@ func (r *LocalReplica) describeLocalCopy(key ids.FileKey, now time.Time) answer 
 	if err != nil || !r.hasOrigins() {
 		return r.getAnswer(key, info, err)
 	}
-	// The store's clock is behind the wall clock by all downtime. A wrong wall clock cannot cause graceEnded.
-	maxAge := now.Sub(info.UploadTime)
-	if info.UploadTime.After(r.startTime) {
-		maxAge -= r.totalDowntime
+	described := r.describeCopy(info)
+	if described != recentUpload && described.origin.IsConfirmed() {
+		// The copies of a node that is no member count in no quorum.
+		if state := r.groups.getState(key.GetGroup()); state.hasFormerCopies && isMember(state.placement, r.self) {
+			described.origin = pack.OriginUncertain
+		}
 	}
-	grace := getGraceState(packs.GetTime().Sub(info.UploadTime), maxAge, r.options.GracePeriod)
-	if info.IsRestoredUpload && grace == graceRunning {
-		info.Origin = pack.OriginUpload // Cleanup cannot have deleted it since the backup.
-	}
-	return copyDescription{info.Origin, grace}.encodeAnswer()
+	return described.encodeAnswer()
 }
 
 // hasRecentUpload reports whether this node's copy alone proves that the file exists.

@@ -19,7 +19,8 @@ const (
 	// graceUnknown means that the period has ended only if the node's downtime counts.
 	graceUnknown
 	graceEnded
-	graceStateCount
+	// graceUnmeasured is graceUnknown for a copy that may prove more once its node has the agreed time.
+	graceUnmeasured
 )
 
 // getGraceState takes the age of a copy by the store's clock, and an upper bound of its real age.
@@ -46,13 +47,25 @@ var recentUpload = copyDescription{pack.OriginUpload, graceRunning}
 // answerFirstDescription and the answers below it encode a copyDescription.
 const answerFirstDescription answer = -16
 
+// Each origin has graceStateCount codes. Those with graceUnmeasured follow, and release 0.3 takes them for unconfirmed copies.
+const (
+	graceStateCount     = answer(graceUnmeasured)
+	firstUnmeasuredCode = answer(pack.OriginDeleted+1) * graceStateCount
+)
+
 func (d copyDescription) encodeAnswer() answer {
-	return answerFirstDescription - answer(d.origin)*answer(graceStateCount) - answer(d.grace)
+	if d.grace == graceUnmeasured {
+		return answerFirstDescription - firstUnmeasuredCode - answer(d.origin)
+	}
+	return answerFirstDescription - answer(d.origin)*graceStateCount - answer(d.grace)
 }
 
 func decodeDescription(value answer) (description copyDescription, isDescription bool) {
 	code := answerFirstDescription - value
-	return copyDescription{pack.Origin(code / answer(graceStateCount)), graceState(code % answer(graceStateCount))}, code >= 0
+	if code >= firstUnmeasuredCode {
+		return copyDescription{pack.Origin(code - firstUnmeasuredCode), graceUnmeasured}, true
+	}
+	return copyDescription{pack.Origin(code / graceStateCount), graceState(code % graceStateCount)}, code >= 0
 }
 
 // existence is what the copies at one site show about a file, whatever references it. Its values are sent between the sites.
@@ -88,7 +101,7 @@ func (e existence) getCopyOrigin() pack.Origin {
 
 // copyEvidence accumulates the descriptions of one file's copies.
 type copyEvidence struct {
-	hasCopy, hasRecentUpload, mayHaveRecentUpload bool
+	hasCopy, hasRecentUpload, mayHaveRecentUpload, hasUnmeasuredCopy bool
 	// hasMisplacedCopy means that the file's write quorum may have been on nodes that have left its list.
 	hasMisplacedCopy, hasSilentMisplacedHolder bool
 	weakestOrigin                              pack.Origin
@@ -103,6 +116,7 @@ func (e *copyEvidence) addCopy(held copyDescription) answer {
 	// The time of any other origin is that of the copying, which is only an upper bound of the upload time.
 	e.hasRecentUpload = e.hasRecentUpload || held == recentUpload
 	e.mayHaveRecentUpload = e.mayHaveRecentUpload || held.grace != graceEnded
+	e.hasUnmeasuredCopy = e.hasUnmeasuredCopy || held.grace == graceUnmeasured
 	if held.origin.IsConfirmed() {
 		return 0
 	}
@@ -119,7 +133,7 @@ func (c *answerCounts) getExistence() existence {
 		return existenceAbsent
 	case !evidence.hasCopy:
 		return existenceUnknown
-	case evidence.hasSilentMisplacedHolder:
+	case evidence.hasSilentMisplacedHolder || evidence.hasUnmeasuredCopy:
 		return existenceUncertain
 	case c.listLength-c.absentCount < quorum && !evidence.hasMisplacedCopy:
 		return existenceDeleted

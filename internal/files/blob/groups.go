@@ -34,6 +34,8 @@ type groupState struct {
 	isUnverifiable bool
 	// wasMember is set once this process has seen its node among the members from which a move copies.
 	wasMember bool
+	// hasFormerCopies means that this node may have copies from a time when cleanup did not ask it about the group.
+	hasFormerCopies bool
 	// copiedFrom holds the members from which this target replica has copied in the current phase of a move.
 	copiedFrom []ids.NodeID
 }
@@ -100,6 +102,7 @@ func (t *groupTable) refreshLocked(group ids.FileGroup) *groupState {
 func (t *groupTable) changePlacementLocked(state *groupState, current *placement.FileGroup) {
 	hasAuthority := isJoining(current, t.self) || state.placement != nil && state.hasAuthority() && isMember(state.placement, t.self)
 	state.placement, state.copiedFrom, state.wasMember = current, nil, state.wasMember || isMember(current, t.self) && !isJoining(current, t.self)
+	state.hasFormerCopies = state.hasFormerCopies || !isMember(current, t.self) || isJoining(current, t.self)
 	if !slices.Equal(state.list, current.Nodes) {
 		state.list, state.unverified, state.stale = current.Nodes, 0, 0
 		state.unverifiedVersion++

@@ -31,8 +31,9 @@ type copyPass struct {
 func (r *Repairer) runMoves(ctx context.Context) {
 	for interval := minMoveInterval; ; interval = min(2*interval, maxMoveInterval) {
 		var retry <-chan time.Time
-		if passes := r.planCopyPasses(); len(passes) > 0 {
-			if r.runCopyPasses(ctx, passes) {
+		areFormerCopiesMarked := r.unconfirmFormerCopies(ctx)
+		if passes := r.planCopyPasses(); len(passes) > 0 || !areFormerCopiesMarked {
+			if r.runCopyPasses(ctx, slices.DeleteFunc(passes, func(pass copyPass) bool { return r.groups.getState(pass.group).hasFormerCopies })) {
 				interval = minMoveInterval
 			}
 			retry = time.After(interval)

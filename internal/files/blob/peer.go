@@ -183,7 +183,7 @@ func reuseFirstChunk(first *chunkRead, source chunkSource) chunkSource {
 	}
 }
 
-// isDurableAtPeer also pins and renews the file there.
+// isDurableAtPeer also pins and renews the file there, as an upload would. The caller must have verified bytes or a reference.
 func (p *PeerReplicator) isDurableAtPeer(ctx context.Context, partner ids.NodeID, key ids.FileKey) (bool, error) {
 	answers, err := p.quorum.callLookup(ctx, partner, transport.ChannelBulk, lookup{mode: modePin, keys: []ids.FileKey{key}})
 	return err == nil && answers[0].isHeld(), err

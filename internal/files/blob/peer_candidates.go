@@ -53,6 +53,9 @@ func (s *peerCandidateSet) takeKeys(queuedBefore time.Time, limit int) (keys []i
 // It lists each of those once. If the round does not delete the file, the next comparison finds it again.
 func (r *LocalReplica) ListCandidates(queuedBefore time.Time, limit int) (pack.CandidatePage, error) {
 	page, err := r.options.Packs.ListCandidates(queuedBefore, limit)
+	for _, key := range page.DamagedKeys {
+		r.cleanup.lostFiles.addKey(key) // If the round keeps the copy, this queues it again.
+	}
 	if err == nil && !page.HasMore && r.hasOrigins() {
 		err = r.options.Packs.AddRestoredCandidates(&page, queuedBefore, limit-len(page.Keys))
 	}

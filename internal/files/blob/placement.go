@@ -65,9 +65,10 @@ func (e *environment) checkAnswers(request lookup, answers []answer) []answer {
 	}
 	for index, value := range answers {
 		held, isDescription := decodeDescription(value)
-		isNegative := !value.isHeld() && (!isDescription || !held.origin.IsConfirmed())
-		isRefused := (request.mode == modePin || isNegative) && e.hasMovedSince(request.keys[index].GetGroup(), request.stamp)
-		if isRefused || value == answerUnknown && ownVersion < request.placementVersion {
+		// Except for a recent upload, a copy shows that its file exists only if this node has not left the group.
+		isRefused := (request.mode == modePin || !value.isHeld() && value != recentUpload.encodeAnswer()) && e.hasMovedSince(request.keys[index].GetGroup(), request.stamp)
+		mayHaveLeft := isDescription && held != recentUpload && held.origin.IsConfirmed() && request.placementVersion < copyPlacementVersion
+		if isRefused || (value == answerUnknown || mayHaveLeft) && ownVersion < request.placementVersion {
 			answers[index] = answerOtherPlacement
 		}
 	}

@@ -191,10 +191,11 @@ func (d *Downloader) readLiveChunk(ctx context.Context, read *chunkRead) error {
 		return nil
 	}
 	err := d.peer.readFromPeer(ctx, transport.ChannelBulkStream, read)
-	if read.answer.isHeld() {
-		d.peer.startFetch(ids.FileInfo{Key: read.key, Size: int64(read.answer)})
-	} else if read.answer == answerNotHot || d.hasArchive() {
+	if !read.answer.isHeld() && (read.answer == answerNotHot || d.hasArchive()) {
 		return d.peer.newArchiveSource().readChunk(ctx, read)
+	}
+	if read.answer.isHeld() && !d.wasCollected(ctx, read.key) {
+		d.cleanup.lostFiles.addKey(read.key) // Cleanup may have deleted the file since the download began.
 	}
 	return err
 }

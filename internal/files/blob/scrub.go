@@ -63,6 +63,11 @@ func (r *Repairer) startScrub() error {
 		}
 		return err
 	}
+	for key, known := range r.cleanup.losses.getLosses() {
+		if known.kind == lossDamaged {
+			r.cleanup.lostFiles.addKey(key) // Its grace period may have ended.
+		}
+	}
 	return errors.Join(r.startTask(func(ctx context.Context) { r.options.Packs.RunScrub(ctx, guard) }), r.startTask(r.restoreLostFiles))
 }
 
@@ -90,20 +95,21 @@ func (r *Repairer) restoreLostFiles(ctx context.Context) {
 	}
 }
 
-// restoreFiles fetches the files of which this site has no intact copy, and returns those to try again.
+// restoreFiles fetches the existing files of which this site has no intact copy, and returns those to try again.
 func (r *Repairer) restoreFiles(ctx context.Context, keys []ids.FileKey) (failed []ids.FileKey) {
 	locations, err := r.quorum.runQuery(ctx, queryOptions{mode: modeVerify, keys: keys})
 	if err != nil {
 		return keys
 	}
-	var missing []ids.FileInfo
+	var missingKeys []ids.FileKey
 	for index, key := range keys {
 		if locations[index].holderCount == 0 {
-			missing = append(missing, ids.FileInfo{Key: key, Size: UnknownSize})
+			missingKeys = append(missingKeys, key)
 		} else {
 			r.releaseSurplusDamage(key)
 		}
 	}
+	missing, failed := r.selectExistingFiles(ctx, missingKeys)
 	var lost []ids.FileKey
 	for index, err := range runFlights(ctx, missing, r.peer.startFetch) {
 		if errors.Is(err, errAbsent) {
@@ -117,6 +123,54 @@ func (r *Repairer) restoreFiles(ctx context.Context, keys []ids.FileKey) (failed
 	}
 	r.SuspectFiles.announceLosses(ctx)
 	return failed
+}
+
+// selectExistingFiles returns those of keys that have a proof or a reference, and those for which that is not known yet. A fetch of any
+// other would count as an upload of a file that may have been deleted.
+func (r *Repairer) selectExistingFiles(ctx context.Context, keys []ids.FileKey) (files []ids.FileInfo, undecided []ids.FileKey) {
+	unproven, err := r.downloader.FindUnprovenFiles(ctx, slices.DeleteFunc(slices.Clone(keys), func(key ids.FileKey) bool {
+		info, isDamaged := r.options.Packs.StatDamagedCopy(key)
+		return isDamaged && r.local.describeCopy(info) == recentUpload
+	}))
+	if err != nil {
+		return nil, keys
+	}
+	var unprovenKeys []ids.FileKey
+	for _, file := range unproven {
+		unprovenKeys = append(unprovenKeys, file.Key)
+	}
+	var isReferenced []bool
+	if records := r.SuspectFiles.records.Load(); records != nil && len(unproven) > 0 {
+		isReferenced, _ = (*records).FindReferenced(ctx, unprovenKeys) // nil after an error
+	}
+	for _, key := range keys {
+		switch index := slices.Index(unprovenKeys, key); {
+		case index < 0 || isReferenced != nil && isReferenced[index]:
+			files = append(files, ids.FileInfo{Key: key, Size: UnknownSize})
+		case isReferenced == nil || !r.settleUnreferencedFile(ctx, unproven[index]):
+			undecided = append(undecided, key)
+		}
+	}
+	return files, undecided
+}
+
+// settleUnreferencedFile leaves a damaged copy to cleanup, and returns false if the file must be examined again. The file counts
+// as lost only while it may be an upload inside its grace period.
+func (r *Repairer) settleUnreferencedFile(ctx context.Context, file UnprovenFile) bool {
+	packs := r.options.Packs
+	info, isDamaged := packs.StatDamagedCopy(file.Key)
+	switch described := r.local.describeCopy(info); {
+	case isDamaged && described.grace == graceUnmeasured:
+		return false
+	case isDamaged && described.grace == graceRunning && described.origin.IsConfirmed():
+		if file.Err != nil {
+			return false
+		}
+		r.losses.recordLoss(ctx, file.Key, lossDamaged)
+	case r.cleanup.losses.getKind(file.Key) == lossDamaged:
+		r.cleanup.losses.removeLoss(file.Key)
+	}
+	return !isDamaged || packs.AddCandidates([]ids.FileKey{file.Key}, packs.GetTime()) == nil
 }
 
 // releaseSurplusDamage takes a file with a verified copy at this site. It deletes the damaged copy of a

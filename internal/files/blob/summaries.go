@@ -86,7 +86,11 @@ func (r *LocalReplica) getLocalSummaries(groups []ids.FileGroup) *SummaryList {
 	list := &SummaryList{Summaries: make([]*SetSummary, len(groups))}
 	for index, group := range groups {
 		// The flag is read first: a repair that ends in between must not pair a cleared flag with an old count.
-		version, needsRepair := r.options.GetPlacement().Groups[group].Version, r.groups.needsRepair(group)
+		state, needsRepair := r.groups.getState(group), r.groups.needsRepair(group)
+		version := state.placement.Version
+		if state.hasFormerCopies && isMember(state.placement, r.self) {
+			version = 0 // The move must not make this node a member yet.
+		}
 		list.Summaries[index] = newSetSummary(r.options.Packs.GetGroupSummary(group))
 		list.Summaries[index].NeedsRepair, list.Summaries[index].PlacementVersion = needsRepair, version
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/files/transfer"
 )
 
@@ -26,8 +27,8 @@ func (u *Upload) schedulePeerLookup(reportFound func()) {
 		if u.peerStream.IsFinished() || u.peer.ctx.Err() != nil {
 			return
 		}
-		// A failed lookup is repeated.
-		if isDurable, _ := u.peer.isDurableAtPeer(u.peer.ctx, u.peerStream.GetNode(), u.Key); !isDurable {
+		// The body's hash is not verified yet, so the lookup must neither renew nor pin the file. A failed one is repeated.
+		if existences, _ := u.peer.fetchExistences(u.peer.ctx, []ids.FileKey{u.Key}); existences[0] != existenceProven {
 			u.schedulePeerLookup(reportFound)
 			return
 		}

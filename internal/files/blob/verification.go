@@ -142,6 +142,7 @@ func (r *Repairer) verifyOwnCopies(ctx context.Context) error {
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("a removal of a node waits for copies that this node cannot verify", "error", err)
 		}
+		damagedKeys = slices.DeleteFunc(damagedKeys, func(key ids.FileKey) bool { return r.cleanup.losses.getKind(key) == lossAccepted })
 		if err == nil && (len(damagedKeys) == 0 || len(r.restoreFiles(ctx, damagedKeys)) == 0) {
 			cursor, hasMore = next, next != ids.FileKey{}
 		} else if err := clock.Sleep(ctx, restoreDelay); err != nil {

@@ -21,6 +21,8 @@ type CandidatePage struct {
 	Keys []ids.FileKey
 	// UnconfirmedKeys holds those of Keys whose copy has an unconfirmed origin.
 	UnconfirmedKeys []ids.FileKey
+	// DamagedKeys holds those of Keys whose copy is damaged.
+	DamagedKeys []ids.FileKey
 	// Cursor is the argument of AdvanceCandidates that removes Keys from the queue. It is valid until Close.
 	Cursor  []byte
 	HasMore bool
@@ -52,6 +54,9 @@ func (s *Store) ListCandidates(queuedBefore time.Time, limit int) (page Candidat
 			}
 			if current.hasCopy() || h.kind == kindCandidate {
 				page.Keys = append(page.Keys, h.key)
+			}
+			if current.isDamaged {
+				page.DamagedKeys = append(page.DamagedKeys, h.key)
 			}
 			if !current.origin.IsConfirmed() {
 				page.UnconfirmedKeys = append(page.UnconfirmedKeys, h.key)
@@ -136,6 +141,27 @@ func (s *Store) AddCandidates(keys []ids.FileKey, queueTime time.Time) error {
 		records[index] = &logRecord{header: header{kind: kindCandidate, key: key, uploadUnixMicro: queueTime.UnixMicro()}}
 	}
 	return s.runTask(func(c *committer) error { return c.appendRecords(records, func(*logRecord) error { return nil }) })
+}
+
+// UnconfirmCopies durably gives OriginUncertain to those of copies that are confirmed and still have the listed upload time,
+// and queues them as candidates.
+func (s *Store) UnconfirmCopies(copies []Copy) error {
+	if len(copies) == 0 {
+		return nil
+	}
+	return s.runTask(func(c *committer) error {
+		var records []*logRecord
+		for _, held := range copies {
+			current, err := s.index.getEntry(held.Key)
+			if err != nil {
+				return err
+			}
+			if current.hasCopy() && current.origin.IsConfirmed() && current.uploadUnixMicro == held.UploadTime.UnixMicro() {
+				records = append(records, &logRecord{header: header{kind: kindRenewal, key: held.Key, size: current.size, uploadUnixMicro: current.uploadUnixMicro, origin: OriginUncertain}})
+			}
+		}
+		return c.appendRecords(records, s.applyAppendedRecord)
+	})
 }
 
 // ConfirmFiles durably gives the unconfirmed copies of keys OriginConfirmed. It queues no candidate, and raises

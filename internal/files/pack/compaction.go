@@ -184,12 +184,16 @@ func (c *committer) copyRecords(records []*logRecord) error {
 			s.index.packs.updateState(record.location.pack, func(state *packState) { state.retainedBytes += headerLength })
 			return nil
 		}
-		previous, err := s.index.getEntry(record.key)
-		if err == nil {
-			s.index.applyRecord(&record.header, record.location, previous)
-		}
-		return err
+		return s.applyAppendedRecord(record)
 	})
+}
+
+func (s *Store) applyAppendedRecord(record *logRecord) error {
+	previous, err := s.index.getEntry(record.key)
+	if err == nil {
+		s.index.applyRecord(&record.header, record.location, previous)
+	}
+	return err
 }
 
 // appendRecords is for tasks. It makes records durable, and then calls apply for each.

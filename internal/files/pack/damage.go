@@ -52,8 +52,14 @@ func (s *Store) readCopy(key ids.FileKey, read func(entry) error) (entry, error)
 
 // HasDamagedCopy reports whether the last read of the file's copy has failed.
 func (s *Store) HasDamagedCopy(key ids.FileKey) bool {
+	_, isDamaged := s.StatDamagedCopy(key)
+	return isDamaged
+}
+
+// StatDamagedCopy is Stat for a file for which HasDamagedCopy is true.
+func (s *Store) StatDamagedCopy(key ids.FileKey) (info Info, isDamaged bool) {
 	e, err := s.getCopyEntry(key)
-	return err == nil && e.isDamaged
+	return s.describeEntry(e), err == nil && e.isDamaged
 }
 
 // retryDamagedCopy returns nil if the copy is intact again.

@@ -110,7 +110,7 @@ func (s *Store) applyWatermark(e entry) entry {
 
 func (s *Store) describeEntry(e entry) Info {
 	info := s.applyWatermark(e).getInfo()
-	info.IsRestoredUpload = e.origin == OriginUpload && info.Origin != OriginUpload
+	info.StoredOrigin = e.origin
 	return info
 }
 

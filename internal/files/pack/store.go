@@ -66,8 +66,8 @@ type Info struct {
 	// UploadTime is the latest upload time, truncated to microseconds.
 	UploadTime time.Time
 	Origin     Origin
-	// IsRestoredUpload means that Origin was OriginUpload before a restore, or the suspicion of one.
-	IsRestoredUpload bool
+	// StoredOrigin is Origin without the effect of a restore, or of the suspicion of one.
+	StoredOrigin Origin
 }
 
 // limits holds the bounds on resources. Tests lower them.
@@ -106,6 +106,7 @@ type Store struct {
 
 	spaceMonitor spaceMonitor
 	restore      restoreState
+	clockLags    clockLagTable
 
 	// compactionMutex lets one pack be compacted at a time.
 	compactionMutex sync.Mutex
@@ -176,6 +177,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	s.loadWatermark()
+	s.loadClockLags()
 	s.startCommitter(checkpointer, options.Log, redo, lock)
 	return s, nil
 }
@@ -290,8 +292,17 @@ type Copy struct {
 }
 
 // ListCopies is List with the upload times.
-func (s *Store) ListCopies(start, end ids.FileKey, limit int) (copies []Copy, err error) {
-	files, err := s.index.listFiles(start, end, limit, entry.isPresent)
+func (s *Store) ListCopies(start, end ids.FileKey, limit int) ([]Copy, error) {
+	return s.listCopies(start, end, limit, entry.isPresent)
+}
+
+// ListHeldCopies is ListCopies with the damaged copies.
+func (s *Store) ListHeldCopies(start, end ids.FileKey, limit int) ([]Copy, error) {
+	return s.listCopies(start, end, limit, entry.hasCopy)
+}
+
+func (s *Store) listCopies(start, end ids.FileKey, limit int, isListed func(entry) bool) (copies []Copy, err error) {
+	files, err := s.index.listFiles(start, end, limit, isListed)
 	for _, file := range files {
 		copies = append(copies, Copy{file.key, s.describeEntry(file.entry)})
 	}

@@ -313,6 +313,8 @@ type Reply struct {
 	QueuedBeforeUnixMicro int64 `protobuf:"varint,7,opt,name=queued_before_unix_micro,json=queuedBeforeUnixMicro,proto3" json:"queued_before_unix_micro,omitempty"`
 	// Those of candidate_keys whose copy is unconfirmed. There are none before cluster version 5.
 	UnconfirmedKeys []byte `protobuf:"bytes,8,opt,name=unconfirmed_keys,json=unconfirmedKeys,proto3" json:"unconfirmed_keys,omitempty"`
+	// Those of candidate_keys whose copy is damaged.
+	DamagedKeys []byte `protobuf:"bytes,9,opt,name=damaged_keys,json=damagedKeys,proto3" json:"damaged_keys,omitempty"`
 	// These answer ACTION_FIND. needs has one element per file.
 	Needs []FileNeed `protobuf:"varint,380,rep,packed,name=needs,proto3,enum=serafin.gc.v1.FileNeed" json:"needs,omitempty"`
 	// The shards that have answered. Each is in sync, and has committed the request's epoch.
@@ -410,6 +412,13 @@ func (x *Reply) GetUnconfirmedKeys() []byte {
 	return nil
 }
 
+func (x *Reply) GetDamagedKeys() []byte {
+	if x != nil {
+		return x.DamagedKeys
+	}
+	return nil
+}
+
 func (x *Reply) GetNeeds() []FileNeed {
 	if x != nil {
 		return x.Needs
@@ -452,7 +461,7 @@ const file_internal_store_gc_gc_proto_rawDesc = "" +
 	"\x0esettled_cursor\x18\x06 \x01(\fR\rsettledCursor\x12<\n" +
 	"\x18queued_before_unix_micro\x18\a \x01(\x03H\x00R\x15queuedBeforeUnixMicro\x88\x01\x01\x12*\n" +
 	"\x10verifies_bundles\x18\xfc\x02 \x01(\bR\x0fverifiesBundlesB\x1b\n" +
-	"\x19_queued_before_unix_micro\"\xed\x03\n" +
+	"\x19_queued_before_unix_micro\"\x90\x04\n" +
 	"\x05Reply\x120\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x18.serafin.gc.v1.FileStateR\x06states\x120\n" +
 	"\x14is_placement_changed\x18\x02 \x01(\bR\x12isPlacementChanged\x12\x19\n" +
@@ -461,7 +470,8 @@ const file_internal_store_gc_gc_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x127\n" +
 	"\x18queued_before_unix_micro\x18\a \x01(\x03R\x15queuedBeforeUnixMicro\x12)\n" +
-	"\x10unconfirmed_keys\x18\b \x01(\fR\x0funconfirmedKeys\x12.\n" +
+	"\x10unconfirmed_keys\x18\b \x01(\fR\x0funconfirmedKeys\x12!\n" +
+	"\fdamaged_keys\x18\t \x01(\fR\vdamagedKeys\x12.\n" +
 	"\x05needs\x18\xfc\x02 \x03(\x0e2\x17.serafin.gc.v1.FileNeedR\x05needs\x12\x17\n" +
 	"\x06shards\x18\xfd\x02 \x03(\rR\x06shards\x12/\n" +
 	"\x13is_eviction_enabled\x18\xfe\x02 \x01(\bR\x11isEvictionEnabled\x12-\n" +

@@ -203,6 +203,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if len(m.DamagedKeys) > 0 {
+		i -= len(m.DamagedKeys)
+		copy(dAtA[i:], m.DamagedKeys)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DamagedKeys)))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if len(m.UnconfirmedKeys) > 0 {
 		i -= len(m.UnconfirmedKeys)
 		copy(dAtA[i:], m.UnconfirmedKeys)
@@ -349,6 +356,10 @@ func (m *Reply) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueuedBeforeUnixMicro))
 	}
 	l = len(m.UnconfirmedKeys)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.DamagedKeys)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -869,6 +880,40 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			m.UnconfirmedKeys = append(m.UnconfirmedKeys[:0], dAtA[iNdEx:postIndex]...)
 			if m.UnconfirmedKeys == nil {
 				m.UnconfirmedKeys = []byte{}
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DamagedKeys = append(m.DamagedKeys[:0], dAtA[iNdEx:postIndex]...)
+			if m.DamagedKeys == nil {
+				m.DamagedKeys = []byte{}
 			}
 			iNdEx = postIndex
 		case 380:

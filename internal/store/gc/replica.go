@@ -86,7 +86,7 @@ func (r *replica) listCandidates(request *Request) (*Reply, error) {
 	}
 	return &Reply{
 		StartId: r.startID, CandidateKeys: ids.JoinFileKeys(page.Keys), Cursor: page.Cursor, HasMore: page.HasMore,
-		QueuedBeforeUnixMicro: queuedBefore.UnixMicro(), UnconfirmedKeys: ids.JoinFileKeys(page.UnconfirmedKeys),
+		QueuedBeforeUnixMicro: queuedBefore.UnixMicro(), UnconfirmedKeys: ids.JoinFileKeys(page.UnconfirmedKeys), DamagedKeys: ids.JoinFileKeys(page.DamagedKeys),
 	}, err
 }
 

@@ -150,19 +150,28 @@ func (r *round) deleteCopies(keys []ids.FileKey, action Action, fileCount *int) 
 	if err != nil {
 		return nil, err
 	}
+	isListed := func(node ids.NodeID, index int) bool {
+		return slices.Contains(r.placement.Groups[keys[index].GetGroup()].Nodes, node)
+	}
 	targets := map[ids.NodeID][]int{}
 	for index, file := range files {
 		if !file.isRetained() && !isRetainedAtPeer[index] && (file.getSilentCount() == 0 || r.site.hasExtendedRules()) {
 			for _, node := range file.deletableNodes {
 				targets[node] = append(targets[node], index)
 			}
+			// A node outside the list hands off an intact copy, which it cannot do with a damaged one.
+			for _, node := range r.sources.damagedHolders[keys[index]] {
+				if action == Action_ACTION_DELETE && !isListed(node, index) {
+					targets[node] = append(targets[node], index)
+				}
+			}
 		}
 	}
 	deletedCounts := make([]int, len(keys))
 	err = callForFiles(r.site, keys, targets, func(node ids.NodeID) *Request {
 		return &Request{Action: action, Epoch: r.epoch, StartId: r.sources.startIDs[node], PlacementVersion: r.placement.Version}
-	}, func(_ ids.NodeID, index int, state FileState) {
-		if state == FileState_FILE_STATE_ABSENT {
+	}, func(node ids.NodeID, index int, state FileState) {
+		if state == FileState_FILE_STATE_ABSENT && isListed(node, index) {
 			deletedCounts[index]++
 		}
 	})

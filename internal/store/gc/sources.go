@@ -20,6 +20,8 @@ type sources struct {
 	startIDs map[ids.NodeID]uint64
 	// unconfirmedKeys holds the candidates of the current batch of which a node has an unconfirmed copy.
 	unconfirmedKeys map[ids.NodeID][]ids.FileKey
+	// damagedHolders holds the nodes that have listed a damaged copy of a candidate of the current batch.
+	damagedHolders map[ids.FileKey][]ids.NodeID
 }
 
 func newSources(site site, nodes []ids.NodeID, shardCount int) *sources {
@@ -82,6 +84,7 @@ func (s *sources) readReleasedFiles() (keys []ids.FileKey, err error) {
 func (s *sources) readWrittenFiles() (keys []ids.FileKey, err error) {
 	requests := s.nodeRequests
 	s.nodeRequests, s.unconfirmedKeys = map[ids.NodeID]*Request{}, map[ids.NodeID][]ids.FileKey{}
+	s.damagedHolders = map[ids.FileKey][]ids.NodeID{}
 	for node, reply := range s.site.callNodes(requests) {
 		page, err := decodeKeys(reply.CandidateKeys)
 		if err != nil {
@@ -89,6 +92,9 @@ func (s *sources) readWrittenFiles() (keys []ids.FileKey, err error) {
 		}
 		keys, s.startIDs[node] = append(keys, page...), reply.StartId
 		s.unconfirmedKeys[node] = ids.SplitFileKeySet(reply.UnconfirmedKeys)
+		for _, key := range ids.SplitFileKeySet(reply.DamagedKeys) {
+			s.damagedHolders[key] = append(s.damagedHolders[key], node)
+		}
 		if len(page) > 0 || reply.HasMore {
 			s.nodeRequests[node] = &Request{
 				Action: Action_ACTION_LIST, StartId: reply.StartId, SettledCursor: reply.Cursor, QueuedBeforeUnixMicro: new(reply.QueuedBeforeUnixMicro),
