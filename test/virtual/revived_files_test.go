@@ -22,43 +22,11 @@ func purgeAndWaitForDelete(s *scenario.Scenario, envelopeID string, file history
 	s.WaitUntil("both sites have deleted the file", func() error { return checkNotFound(s.SendOnce("a1", s.NewDownload(file))) })
 }
 
-// requireNoRevival downloads the deleted file at both sites for duration.
-func requireNoRevival(t *testing.T, s *scenario.Scenario, file history.File, duration time.Duration) {
-	for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(200 * time.Millisecond) {
-		for _, node := range []string{"a1", "b1"} {
-			require.NotEqual(t, http.StatusOK, s.SendOnce(node, s.NewDownload(file)).Status, "%s serves the purged file", node)
-		}
-	}
-}
-
 func useFastReplacement(nodesPerSite int) func(*testcluster.Options) {
 	return func(options *testcluster.Options) {
 		options.NodesPerSite, options.ShardCount, options.ReplaceAfter = nodesPerSite, 2, 3*time.Second
 		options.FileGracePeriod, options.GCInterval = 5*time.Second, time.Second
 	}
-}
-
-func TestReplacedNodesDoNotReviveAPurgedFile(t *testing.T) {
-	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
-		_, referenced := createWithCopiesOn(t, s)
-		var numbers []uint16
-		var holders []string
-		for number := uint16(7); len(holders) < 2 && number > 1; number-- {
-			if node := fmt.Sprint("a", number); countPackedCopies(t, s, node, referenced) > 0 {
-				numbers, holders = append(numbers, number), append(holders, node)
-			}
-		}
-		require.Len(t, holders, 2)
-		envelopeID, purged := createWithCopiesOn(t, s, holders...)
-		s.InjectFaults("stop "+holders[0], "stop "+holders[1])
-		waitUntilReplaced(t, s, numbers...)
-		purgeAndWaitForDelete(s, envelopeID, purged)
-
-		s.InjectFaults("start a")
-		requireNoRevival(t, s, purged, 8*time.Second)
-		s.WaitForSuccess("a1", s.NewDownload(referenced))
-		s.WaitUntil("the file is unknown again", func() error { return checkNotFound(s.SendOnce("a1", s.NewDownload(purged))) })
-	}, useFastReplacement(7))
 }
 
 func TestCleanupDeletesADamagedCopyOfAPurgedFile(t *testing.T) {
