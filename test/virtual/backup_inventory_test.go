@@ -19,6 +19,7 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/backup"
 	"serafin.example/store/internal/cli/backup/repository"
+	"serafin.example/store/internal/cli/export"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -110,7 +111,17 @@ func TestEveryDeletedSwappedOrRolledBackObjectIsDetected(t *testing.T) {
 			isUnread := strings.Contains(description, "references/") ||
 				strings.HasPrefix(description, "swap envelopes/") && strings.Contains(description, f.purged.id[1:]) && !strings.HasSuffix(description, "tombstone")
 			require.ErrorIs(t, err, repository.ErrDamaged, description)
-			if !isUnread {
+			// It takes the newest objects if the additional ones are intact.
+			hasOnlyExtraObjects := strings.HasPrefix(description, "put back") && description != "put back checkpoint" || strings.HasSuffix(description, "with its inventory")
+			if hasOnlyExtraObjects {
+				outputDirectory := t.TempDir()
+				report, err := f.newQuietSession(nil).ExportEnvelopes(ctx, backup.ExportOptions{OutputPath: outputDirectory})
+				require.NoError(t, err, description)
+				require.Equal(t, map[backup.Outcome]int64{backup.OutcomeExported: 4, backup.OutcomePurged: 1}, report.Counts, description)
+				exported, err := export.VerifyExport(ctx, filepath.Join(outputDirectory, f.signed.id+".zip"), nil)
+				require.NoError(t, err, description)
+				require.Equal(t, client.StatusCompleted, exported.Record.Status, description)
+			} else if !isUnread {
 				f.requireRefusedRestoreAndExport(target, backup.Selection{}, description)
 			}
 		}

@@ -23,6 +23,7 @@ import (
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/domain/auth"
+	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -192,6 +193,17 @@ func (c *blockedPurgeCounter) Write(note []byte) (int, error) {
 }
 
 func TestWipedSitesAreRestoredFromBackupThatFollowedFailovers(t *testing.T) {
+	checkBackupThroughFailovers(t, true)
+}
+
+func TestBackupIsCompleteDuringEachOutage(t *testing.T) {
+	knownbug.AllowFailure(t, "K34", blockedPurgeMessage)
+	checkBackupThroughFailovers(t, false)
+}
+
+const blockedPurgeMessage = "a purge in flight keeps each run incomplete"
+
+func checkBackupThroughFailovers(t *testing.T, excusesBlockedPurges bool) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		f := newBackupFixture(t)
 		var completeRunCount, scannedShardCount atomic.Int64
@@ -203,8 +215,10 @@ func TestWipedSitesAreRestoredFromBackupThatFollowedFailovers(t *testing.T) {
 			if err := session.FollowCluster(ctx, backup.RunOptions{}, time.Second, func(report backup.Report, err error) {
 				blockedCount := blockedPurges.count.Swap(0)
 				lacksOnlyBlockedPurges := isSiteDown.Load() && blockedCount > 0 && blockedCount == report.Counts[backup.OutcomeFailed]
-				if scannedShardCount.Add(report.Counts[backup.OutcomeScannedShards]); err == nil || lacksOnlyBlockedPurges {
+				if scannedShardCount.Add(report.Counts[backup.OutcomeScannedShards]); err == nil || lacksOnlyBlockedPurges && excusesBlockedPurges {
 					completeRunCount.Add(1)
+				} else if lacksOnlyBlockedPurges {
+					t.Log(blockedPurgeMessage)
 				}
 			}); err != nil {
 				t.Error(err)

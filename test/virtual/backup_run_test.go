@@ -23,9 +23,13 @@ import (
 )
 
 func readClusterReport(t *testing.T, cluster *testcluster.Cluster) *diagnostics.Report {
+	return readSiteReport(t, cluster, "a")
+}
+
+func readSiteReport(t *testing.T, cluster *testcluster.Cluster, site string) *diagnostics.Report {
 	adminClient, err := clusterclient.NewAdminClient(cluster.File, cluster.File.OperatorToken)
 	require.NoError(t, err)
-	report, err := clusterclient.GetFromAnyNode[diagnostics.Report](t.Context(), adminClient, cluster.File.GetURLs("a"), diagnostics.StatusPath)
+	report, err := clusterclient.GetFromAnyNode[diagnostics.Report](t.Context(), adminClient, cluster.File.GetURLs(site), diagnostics.StatusPath)
 	require.NoError(t, err)
 	return report
 }
@@ -143,7 +147,7 @@ func TestBackupResumesAfterRepositoryWasFull(t *testing.T) {
 		report, err := f.newSession(s.Cluster).RunBackup(t.Context(), backup.RunOptions{})
 		require.ErrorIs(t, err, syscall.ENOSPC)
 		require.Empty(t, f.findObjectKeys("locks/"))
-		require.NoError(t, f.verifyRepository())
+		require.EqualError(t, f.verifyRepository(), "the backup is incomplete: no run has been complete, so the repository may lack envelopes")
 		require.Nil(t, readClusterReport(t, s.Cluster).Sites[0].BackupAgeSeconds)
 		_, err = f.restoreInto(s.Cluster, backup.RestoreOptions{})
 		require.ErrorContains(t, err, "the backup is incomplete")

@@ -3,15 +3,20 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"serafin.example/store/client"
+	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli"
 	"serafin.example/store/internal/cli/backup/repository"
@@ -31,7 +36,7 @@ type ExportOptions struct {
 	SkipsDamage bool
 }
 
-// ExportEnvelopes writes the ZIP file of `serafin export` for each selected envelope. In a directory it skips existing files.
+// ExportEnvelopes writes the ZIP file of `serafin export` for each selected envelope. For a tenant or all, it replaces the exports of earlier versions.
 func (s Session) ExportEnvelopes(ctx context.Context, options ExportOptions) (Report, error) {
 	progress := s.startProgress("Exporting")
 	c, err := s.readCatalog(ctx, progress)
@@ -53,7 +58,7 @@ func (s Session) ExportEnvelopes(ctx context.Context, options ExportOptions) (Re
 		}
 		outcome, err := c.exportEntry(ctx, entry, options, path)
 		switch {
-		case errors.Is(err, repository.ErrDamaged) || errors.Is(err, errPruned):
+		case errors.Is(err, repository.ErrDamaged) || errors.Is(err, errPruned) || errors.Is(err, errOtherFile):
 			c.reportEnvelope(entry.Key, err)
 		case err != nil:
 			return fmt.Errorf("envelope %s: %w", entry.Key.GetID(), err)
@@ -77,6 +82,9 @@ func (c *catalog) checkExport(ctx context.Context, options ExportOptions) error 
 		}
 		return err
 	})
+	if err == nil {
+		c.checkCompleteness(options.Selection)
+	}
 	return cmp.Or(err, c.checkProblems(options.SkipsDamage))
 }
 
@@ -87,6 +95,7 @@ func (c *catalog) exportEntry(ctx context.Context, entry repository.Entry, optio
 	} else if entry.MissingErr != nil {
 		return "", entry.MissingErr
 	}
+	var existing *client.Step
 	if len(options.EnvelopeIDs) == 0 {
 		if entry.Key.GetTenant() == ids.AuditTenant {
 			return "", nil
@@ -94,7 +103,10 @@ func (c *catalog) exportEntry(ctx context.Context, entry repository.Entry, optio
 		if tombstone, err := c.findEffectiveTombstone(ctx, entry, options.Selection); tombstone != nil || err != nil {
 			return OutcomePurged, err
 		}
-		if _, err := os.Lstat(path); err == nil {
+		var err error
+		if existing, err = readExistingExport(ctx, path); err != nil {
+			return "", err
+		} else if newest, isFound := entry.FindNewestBundle(); isFound && existing != nil && existing.Hash == client.Hash(newest.StepHash) {
 			return OutcomeUnchanged, nil
 		}
 	}
@@ -109,11 +121,44 @@ func (c *catalog) exportEntry(ctx context.Context, entry repository.Entry, optio
 			return err
 		}
 		defer loaded.Close()
+		if existing != nil && !loaded.Record.HasStep(uint32(existing.Version), existing.Hash[:]) {
+			return fmt.Errorf("%w: %q has steps that the backup lacks", errOtherFile, path)
+		}
 		if name.IsOpen {
 			c.printNote("Envelope %s was open at its last backup, and may have had steps after version %d.", entry.Key.GetID(), name.Version)
 		}
+		if existing != nil {
+			return c.replaceExport(loaded, path)
+		}
 		return c.writeExport(loaded, path)
 	})
+}
+
+var errOtherFile = errors.New("not exported, because another file has its name")
+
+// readExistingExport returns the last step of the export at path, or nil if there is no file.
+func readExistingExport(ctx context.Context, path string) (*client.Step, error) {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	report, err := export.VerifyExport(ctx, path, nil)
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: %q is not an intact export: %w", errOtherFile, path, err))
+	}
+	return &report.Record.Steps[len(report.Record.Steps)-1], nil
+}
+
+// replaceExport keeps the file at path until the new one is durable.
+func (c *catalog) replaceExport(loaded *repository.Envelope, path string) error {
+	temporaryPath := filepath.Join(filepath.Dir(path), ".serafin-"+rand.Text()+".partial")
+	defer os.Remove(temporaryPath)
+	if err := c.writeExport(loaded, temporaryPath); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return atomicfile.SyncPath(vfs.Default, filepath.Dir(path))
 }
 
 func (c *catalog) writeExport(loaded *repository.Envelope, path string) error {

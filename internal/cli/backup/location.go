@@ -72,6 +72,9 @@ func (l Location) OpenRepository(ctx context.Context) (*repository.Repository, e
 	if err != nil {
 		return nil, fmt.Errorf("--key-file: %w", err)
 	}
+	if !objectstore.IsS3(l.URL) {
+		store = mountedStore{store, l.URL}
+	}
 	opened, err := repository.Open(ctx, store, key)
 	return opened, l.wrapError(err)
 }

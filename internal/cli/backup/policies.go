@@ -42,7 +42,8 @@ func (c *catalog) visitPolicies(ctx context.Context, selection Selection, visit 
 		if err == nil {
 			err = visitConcurrently(ctx, c.Concurrency, c.inventory.ListPolicies(ctx, prefix), func(ctx context.Context, entry repository.PolicyEntry) error {
 				policy, err := c.Repository.ReadPolicy(ctx, entry.Subject)
-				return visit(ctx, entry.Subject, policy, cmp.Or(err, entry.GetDamage()))
+				err = c.inventory.IgnoreDamageOfPurgedPolicy(ctx, entry.Subject, err)
+				return visit(ctx, entry.Subject, policy, cmp.Or(err, entry.MissingErr, c.checkExtraObjects(entry.Discrepancy)))
 			})
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cli/backup/repository"
+	"serafin.example/store/internal/domain/backupapi"
 )
 
 const (
@@ -48,7 +49,7 @@ func (s Session) PruneRepository(ctx context.Context, retention time.Duration) (
 func (p *pruner) runPrune(ctx context.Context, retention time.Duration) error {
 	cluster, err := p.Cluster.DescribeCluster(ctx)
 	if err == nil {
-		err = checkSource(p.source, cluster)
+		err = p.checkSource(ctx, p.source, cluster)
 	}
 	if err == nil {
 		err = p.verifySelection(ctx, Selection{}, func(context.Context, repository.Entry, *oncePerFile) error { return nil })
@@ -111,7 +112,32 @@ func (p *pruner) isPruneDue(ctx context.Context, entry repository.Entry, maxPurg
 	if err == nil && live.GetTombstone() == nil {
 		err = errors.New("the cluster does not report it purged")
 	}
-	return err == nil, err
+	if err == nil {
+		err = p.correctPurgeTime(ctx, entry, stored)
+	}
+	return err == nil && !getPurgeTime(stored).After(maxPurgeTime), err
+}
+
+// correctPurgeTime updates a tombstone that has the time of the last step, which release 0.3 reported for the purge of a fork.
+func (p *pruner) correctPurgeTime(ctx context.Context, entry repository.Entry, stored *backupapi.Record) error {
+	name, _ := entry.FindNewestBundle()
+	record, err := p.Repository.ReadRecord(ctx, entry, name)
+	if err != nil || record.GetLastStep().TimeUnixMicro < stored.Tombstone.PurgeTimeUnixMicro {
+		return repository.IgnoreDamage(err)
+	}
+	correct := func(key ids.EnvelopeKey, item *backupapi.ScanItem) error {
+		if key != entry.Key || item.Tombstone.GetPurgeTimeUnixMicro() <= stored.Tombstone.PurgeTimeUnixMicro {
+			return nil
+		}
+		stored.Tombstone.PurgeTimeUnixMicro = item.Tombstone.PurgeTimeUnixMicro
+		return p.Repository.PutTombstone(ctx, &entry, stored)
+	}
+	for _, site := range bothSites {
+		if _, err = p.Cluster.ScanShard(ctx, site, entry.Shard, backupapi.ScanMode_SCAN_MODE_PURGES, nil, correct); err == nil {
+			break
+		}
+	}
+	return err
 }
 
 // pruneHolds deletes the policies of the envelopes of which only the tombstone remains.

@@ -140,12 +140,7 @@ func (r *restore) checkSelection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.describeCheckpoint()
-	if checkpoint := r.inventory.GetCheckpoint(); checkpoint != nil && len(r.options.EnvelopeIDs) == 0 {
-		if count := checkpoint.CountUnscannedShards(); count > 0 {
-			r.reportProblem(fmt.Errorf("the backup is incomplete: no run has finished %d of its %d shards", count, r.source.ShardCount))
-		}
-	}
+	r.checkCompleteness(r.options.Selection)
 	if err = r.checkProblems(r.options.SkipsDamage); err == nil && openCount.Load() > 0 {
 		return fmt.Errorf("%d of the envelopes were open at their last backup, and may have had later steps; --confirm-data-loss restores them without those", openCount.Load())
 	}

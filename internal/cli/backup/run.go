@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/go-jose/go-jose/v4"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -28,8 +30,17 @@ const (
 // ErrForeignRepository is wrapped by the error for a repository that belongs to another cluster.
 var ErrForeignRepository = errors.New("the repository belongs to another cluster")
 
-func checkSource(source repository.Source, cluster backupapi.Cluster) error {
-	if source.ClusterID != cluster.ID || source.ShardCount != cluster.ShardCount {
+// checkSource compares the seal keys if source has no ClusterID. A restored cluster has one more than its repository.
+func (s Session) checkSource(ctx context.Context, source repository.Source, cluster backupapi.Cluster) error {
+	if source.ClusterID == "" {
+		stored, err := s.Repository.ReadSealKeys(ctx)
+		if err != nil {
+			return err
+		}
+		if source.ShardCount != cluster.ShardCount || slices.ContainsFunc(cluster.SealKeys.Keys, func(key jose.JSONWebKey) bool { return len(stored.Key(key.KeyID)) == 0 }) {
+			return fmt.Errorf("%w, or cannot prove the opposite: its object source is damaged, and it has other seal keys or shards than cluster %s; use a new repository", ErrForeignRepository, cluster.ID)
+		}
+	} else if source.ClusterID != cluster.ID || source.ShardCount != cluster.ShardCount {
 		return fmt.Errorf("%w: it holds cluster %s, but --dir is that of cluster %s; a new or restored cluster needs a new repository", ErrForeignRepository, source.ClusterID, cluster.ID)
 	}
 	return nil
@@ -42,6 +53,8 @@ type RunOptions struct {
 	// IsRepair is IsFull, and also reads every object and replaces the damaged ones.
 	IsRepair bool
 }
+
+func (o RunOptions) ignoresCursors() bool { return o.IsFull || o.IsRepair }
 
 // run is one pass over all shards.
 type run struct {
@@ -69,14 +82,15 @@ type run struct {
 
 // RunBackup stores what the repository lacks of the steps, purges and policies that were final at its start.
 func (s Session) RunBackup(ctx context.Context, options RunOptions) (Report, error) {
-	return s.runPass(ctx, options, newSharingDetector())
+	return s.runPass(ctx, &options, newSharingDetector())
 }
 
 // FollowCluster starts a run every interval until ctx ends. It returns early only with an error that no later run can avoid.
+// options apply until a run is complete.
 func (s Session) FollowCluster(ctx context.Context, options RunOptions, interval time.Duration, reportRun func(Report, error)) error {
-	for sharing := newSharingDetector(); ; options = (RunOptions{}) {
+	for sharing := newSharingDetector(); ; {
 		startTime := time.Now()
-		report, err := s.runPass(ctx, options, sharing)
+		report, err := s.runPass(ctx, &options, sharing)
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -88,8 +102,9 @@ func (s Session) FollowCluster(ctx context.Context, options RunOptions, interval
 	}
 }
 
-func (s Session) runPass(ctx context.Context, options RunOptions, sharing *sharingDetector) (Report, error) {
-	r := &run{Session: s, progress: s.startProgress("Backing up"), options: options, transferSlots: s.newTransferSlots()}
+// runPass clears options after a complete run.
+func (s Session) runPass(ctx context.Context, options *RunOptions, sharing *sharingDetector) (Report, error) {
+	r := &run{Session: s, progress: s.startProgress("Backing up"), options: *options, transferSlots: s.newTransferSlots()}
 	r.copier = newEnvelopeCopier(s, r.progress, sharing, options.IsRepair)
 	r.lock = s.newSharedLock(r.copier.storedRoots.forgetAll)
 	err := r.loadState(ctx)
@@ -97,6 +112,7 @@ func (s Session) runPass(ctx context.Context, options RunOptions, sharing *shari
 		err = r.backUpAndCommit(ctx)
 	}
 	if err = cmp.Or(err, r.lock.releaseAfterJobs(ctx)); err == nil && !r.isIncomplete.Load() {
+		*options = RunOptions{}
 		r.recordCompletion(ctx)
 	}
 	return r.finishReport(r.suggestRepair(err))
@@ -112,8 +128,8 @@ func (r *run) suggestRepair(err error) error {
 // backUpAndCommit also commits the progress of an interrupted run.
 func (r *run) backUpAndCommit(ctx context.Context) error {
 	err := r.backUpShards(ctx)
-	if err == nil && !r.isIncomplete.Load() && (r.options.IsFull || r.options.IsRepair) {
-		err = r.recordPolicies(ctx)
+	if err == nil && !r.isIncomplete.Load() && r.options.ignoresCursors() {
+		err = r.checkUnscannedObjects(ctx)
 	}
 	var completeTime time.Time
 	if err == nil && !r.isIncomplete.Load() {
@@ -125,27 +141,46 @@ func (r *run) backUpAndCommit(ctx context.Context) error {
 	if err = cmp.Or(err, r.checkpoints.commitRun(finishCtx, completeTime)); err != nil {
 		return err
 	}
-	return r.recorder.FinishRun(finishCtx, r.lock.lock, !completeTime.IsZero() && !r.hasSkippedSite.Load())
+	hasVisitedAllChanges := !completeTime.IsZero() && !r.hasSkippedSite.Load()
+	return r.recorder.FinishRun(finishCtx, r.lock.lock, hasVisitedAllChanges, hasVisitedAllChanges && r.options.ignoresCursors())
 }
 
-func (r *run) loadState(ctx context.Context) (err error) {
-	if r.source, err = r.Repository.ReadSource(ctx); err != nil {
-		return err
+// loadSource binds an unused repository to the cluster, and replaces a damaged source.
+func (r *run) loadSource(ctx context.Context) (cluster backupapi.Cluster, err error) {
+	if r.options.IsRepair {
+		err = r.Repository.RepairDescriptor(ctx)
+	} else {
+		err = r.Repository.CheckDescriptor(ctx)
 	}
-	cluster, err := r.Cluster.DescribeCluster(ctx)
 	if err != nil {
-		return err
+		return cluster, err
 	}
-	isFirstRun := r.source == repository.Source{}
-	if r.startTime = cluster.Time; isFirstRun {
-		r.source = repository.Source{ClusterID: cluster.ID, ShardCount: cluster.ShardCount}
+	stored, damage := r.Repository.ReadSource(ctx)
+	if damage != nil && (stored.ShardCount == 0 || !errors.Is(damage, repository.ErrDamaged)) {
+		return cluster, damage
 	}
-	switch err = checkSource(r.source, cluster); {
-	case err == nil && cluster.RestoringRepositoryID != "":
+	if cluster, err = r.Cluster.DescribeCluster(ctx); err != nil {
+		return cluster, err
+	}
+	r.startTime, r.source = cluster.Time, repository.Source{ClusterID: cluster.ID, ShardCount: cluster.ShardCount}
+	if stored.ShardCount > 0 {
+		err = r.checkSource(ctx, stored, cluster)
+	}
+	switch {
+	case err != nil:
+	case cluster.RestoringRepositoryID != "":
 		err = errors.New("the cluster is being restored; finish that with `serafin backup restore --all` first")
-	case isFirstRun:
+	case stored.ShardCount == 0:
 		err = r.Repository.PutSource(ctx, r.source)
+	case damage != nil:
+		r.printNote("Repairing: %v", damage)
+		err = r.Repository.ReplaceSource(ctx, r.source)
 	}
+	return cluster, err
+}
+
+func (r *run) loadState(ctx context.Context) error {
+	cluster, err := r.loadSource(ctx)
 	if err != nil {
 		return err
 	}
@@ -162,7 +197,7 @@ func (r *run) loadState(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r.copier.recorder = r.recorder
+	r.copier.recorder, r.options.IsFull = r.recorder, r.options.IsFull || r.recorder.HasRaisedFormat
 	r.checkpoints = &checkpointWriter{
 		recorder: r.recorder, lock: r.lock, sealKeys: &r.copier.sealKeys, startShards: r.inventory.GetCheckpoint().Shards,
 		finishedShards: map[int]repository.ShardCheckpoint{}, commitTime: time.Now(),
@@ -215,39 +250,6 @@ func (r *run) abortAfterError(err error) error {
 		r.abort(err)
 	}
 	return err
-}
-
-// recordPolicies follows a comparison of all shards, which has visited each policy that the cluster has.
-func (r *run) recordPolicies(ctx context.Context) error {
-	err := r.checkpoints.commitRun(ctx, time.Time{})
-	if err == nil {
-		err = r.openInventory(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	for entry, err := range r.inventory.ListPolicies(ctx, nil) {
-		if err != nil {
-			return err
-		}
-		if !entry.IsRecorded && (entry.MissingErr == nil || r.reportLoss(entry.MissingErr)) {
-			r.recorder.RecordPolicy(entry)
-		}
-		if err := r.checkpoints.limitPendingRecords(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// reportLoss takes the damage of an object that the cluster cannot replace. It reports whether the inventory may drop the object.
-func (r *run) reportLoss(damage error) bool {
-	if r.options.IsRepair {
-		r.reportProblem(fmt.Errorf("%w; the cluster cannot replace it, and it is not reported again", damage))
-	} else {
-		r.reportProblem(fmt.Errorf("%w; the cluster cannot replace it; put it back, or accept its loss with --repair", damage))
-	}
-	return r.options.IsRepair
 }
 
 func (r *run) warnOfSite(site ids.Site, err error) {

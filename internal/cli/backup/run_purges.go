@@ -45,7 +45,7 @@ func (s *shardRun) storeTombstone(ctx context.Context, purge undatedPurge, purge
 	entry := purge.entry
 	err := runInSlot(ctx, s.transferSlots, func() error { return s.Repository.PutTombstone(ctx, &entry, purge.record) })
 	if err == nil {
-		s.recordEntry(purge.entry, entry, true)
+		err = s.recordEntry(ctx, purge.entry, entry, true)
 		s.countEnvelope(entry.Key, OutcomePurged)
 	}
 	return err

@@ -28,7 +28,9 @@ type shardRun struct {
 	batch, pendingTasks map[ids.EnvelopeKey]*envelopeTask
 	// hasUnlistedTasks means that pendingTasks was full.
 	hasUnlistedTasks bool
-	jobs             sync.WaitGroup
+	// gaps is indexed by site.
+	gaps [2]clusterapi.ScanGaps
+	jobs sync.WaitGroup
 
 	mutex sync.Mutex
 	// undatedPurges holds the purged envelopes that have bundles, until the time of each purge is known.
@@ -41,7 +43,7 @@ func (r *run) backUpShard(ctx context.Context, shard ids.Shard, stored repositor
 		batch: map[ids.EnvelopeKey]*envelopeTask{}, pendingTasks: map[ids.EnvelopeKey]*envelopeTask{}, undatedPurges: map[ids.EnvelopeKey]undatedPurge{},
 	}
 	defer s.jobs.Wait()
-	if !r.options.IsFull && !r.options.IsRepair {
+	if !r.options.ignoresCursors() {
 		s.startCursor = &backupapi.Cursor{}
 		if err := s.startCursor.UnmarshalVT(stored.Cursor); err != nil {
 			return stored, err
@@ -84,6 +86,7 @@ func (s *shardRun) scanBothSites(ctx context.Context) (ids.Site, error) {
 			if peer := ids.Site(index).GetPeer(); failures[peer] != nil {
 				s.warnOfSite(peer, failures[peer])
 			}
+			s.reportGaps(isScanned)
 			return ids.Site(index), nil
 		}
 		if !time.Now().Before(deadline) || clock.Sleep(ctx, shardRetryDelay) != nil {
@@ -92,16 +95,34 @@ func (s *shardRun) scanBothSites(ctx context.Context) (ids.Site, error) {
 	}
 }
 
+// reportGaps makes the run incomplete unless the scans vouch for the shard. The cursor may advance, because the
+// omitted steps will have later positions.
+func (s *shardRun) reportGaps(isScanned [2]bool) {
+	for _, site := range bothSites {
+		var gap string
+		switch {
+		case isScanned[site] && s.gaps[site].MayLackEnvelopes:
+			gap = "is in doubt, and may lack envelopes; see `serafin status`"
+		case isScanned[site] && s.gaps[site].OmitsPeerSteps && !isScanned[site.GetPeer()]:
+			gap = fmt.Sprintf("is catching up, and has two_site steps that only site %s can list", site.GetPeer())
+		default:
+			continue
+		}
+		s.isIncomplete.Store(true)
+		s.reportProblem(fmt.Errorf("the run is incomplete: shard %d at site %s %s", s.shard, site, gap))
+	}
+}
+
 // scanSite returns false without an error only if the cursor is void at site and mayScanAll is false.
 func (s *shardRun) scanSite(ctx context.Context, site ids.Site, mayScanAll bool) (isScanned bool, err error) {
 	startItem := func(key ids.EnvelopeKey, item *backupapi.ScanItem) error {
 		return s.startEnvelope(ctx, site, key, getListedVersions(site, item), nil)
 	}
-	next, err := s.Cluster.ScanShard(ctx, site, s.shard, backupapi.ScanMode_SCAN_MODE_CHANGES, s.cursor, startItem)
-	if err == nil && next == nil && mayScanAll {
-		next, err = s.compareWithListing(clusterapi.MarkComparison(ctx), site)
+	scan, err := s.Cluster.ScanShard(ctx, site, s.shard, backupapi.ScanMode_SCAN_MODE_CHANGES, s.cursor, startItem)
+	if err == nil && scan.Cursor == nil && mayScanAll {
+		scan, err = s.compareWithListing(clusterapi.MarkComparison(ctx), site)
 	}
-	if err != nil || next == nil {
+	if err != nil || scan.Cursor == nil {
 		return false, err
 	}
 	if _, err := s.Cluster.ScanShard(ctx, site, s.shard, backupapi.ScanMode_SCAN_MODE_FORKS, nil, startItem); err != nil {
@@ -112,12 +133,12 @@ func (s *shardRun) scanSite(ctx context.Context, site ids.Site, mayScanAll bool)
 	}); err != nil {
 		return false, err
 	}
-	s.cursor = next
+	s.cursor, s.gaps[site] = scan.Cursor, scan.ScanGaps
 	return true, nil
 }
 
 // compareWithListing merges the site's sorted scan with the repository's listing.
-func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (*backupapi.Cursor, error) {
+func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (clusterapi.ScanResult, error) {
 	s.jobs.Wait()
 	readEntry, stopListing := iter.Pull2(s.inventory.ListEntries(ctx, s.shard, nil))
 	defer stopListing()
@@ -125,7 +146,7 @@ func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (*back
 	// skipEntries checks the listed envelopes before end, which the scan lacks. A nil end follows all keys.
 	skipEntries := func(end []byte) error {
 		for ; hasEntry && listErr == nil && (end == nil || bytes.Compare(entry.Key[:], end) < 0); entry, listErr, hasEntry = readEntry() {
-			if !entry.HasTombstone || !entry.IsRecorded {
+			if !entry.HasTombstone || !entry.IsRecorded || s.options.IsRepair {
 				if err := s.startEnvelope(ctx, site, entry.Key, [2]uint32{}, new(entry)); err != nil {
 					return err
 				}
@@ -133,7 +154,7 @@ func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (*back
 		}
 		return listErr
 	}
-	next, err := s.Cluster.ScanShard(ctx, site, s.shard, backupapi.ScanMode_SCAN_MODE_ALL, nil, func(key ids.EnvelopeKey, item *backupapi.ScanItem) error {
+	scan, err := s.Cluster.ScanShard(ctx, site, s.shard, backupapi.ScanMode_SCAN_MODE_ALL, nil, func(key ids.EnvelopeKey, item *backupapi.ScanItem) error {
 		if err := skipEntries(key[:]); err != nil {
 			return err
 		}
@@ -144,6 +165,7 @@ func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (*back
 		}
 		if isEntryCurrent(listed, item) && listed.MissingErr == nil && !s.options.IsRepair {
 			if s.countEnvelope(key, OutcomeUnchanged); !listed.IsRecorded {
+				listed.ForgetMissingObjects()
 				s.recorder.RecordEntry(listed)
 			}
 			return s.abortAfterError(s.checkpoints.limitPendingRecords(ctx))
@@ -153,11 +175,10 @@ func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (*back
 	if err == nil {
 		err = skipEntries(nil)
 	}
-	if err != nil {
-		return nil, err
+	if err == nil {
+		s.countOutcome(OutcomeScannedShards)
 	}
-	s.countOutcome(OutcomeScannedShards)
-	return next, nil
+	return scan, err
 }
 
 // copyEnvelope takes an entry that was listed before record was read. record is nil for an unknown envelope.
@@ -169,6 +190,9 @@ func (s *shardRun) copyEnvelope(ctx context.Context, site ids.Site, listed repos
 	if err == nil && s.options.IsRepair {
 		err = s.Repository.DeleteDamagedMarks(ctx, &entry)
 	}
+	if err == nil && s.options.IsRepair {
+		err = runInSlot(ctx, s.transferSlots, func() error { return s.verifyRetainedObjects(ctx, entry, record) })
+	}
 	switch {
 	case err != nil:
 		return err
@@ -177,6 +201,7 @@ func (s *shardRun) copyEnvelope(ctx context.Context, site ids.Site, listed repos
 	case record == nil:
 	case record.Tombstone == nil:
 		err = runInSlot(ctx, s.transferSlots, func() error { return s.copier.copySteps(ctx, site, &entry, record) })
+		entry.ForgetMarks(record)
 	default:
 		if isStored, err := s.isTombstoneStored(ctx, entry); err != nil {
 			return err
@@ -184,21 +209,25 @@ func (s *shardRun) copyEnvelope(ctx context.Context, site ids.Site, listed repos
 			return s.copyTombstone(ctx, entry, record)
 		}
 	}
-	s.recordEntry(listed, entry, err == nil || isVanished(err))
-	return err
+	return cmp.Or(s.recordEntry(ctx, listed, entry, err == nil || isVanished(err)), err)
 }
 
 // recordEntry takes the entry before and after a copy. Only a repair drops a missing object that the copy has not replaced.
-func (s *shardRun) recordEntry(listed, entry repository.Entry, isCopied bool) {
-	switch {
-	case !entry.HasSameObjects(listed):
-		if listed.MissingErr != nil {
+func (s *shardRun) recordEntry(ctx context.Context, listed, entry repository.Entry, isCopied bool) (err error) {
+	if entry.HasSameObjects(listed) && (!isCopied || listed.IsRecorded || listed.MissingErr == nil && listed.IsEmpty()) {
+		return nil
+	}
+	if listed.MissingErr == nil {
+		entry.ForgetMissingObjects()
+	} else if isCopied {
+		var remaining repository.Discrepancy
+		if remaining, err = s.inventory.CheckChangedEntry(ctx, entry); err == nil && remaining.MissingErr == nil {
 			s.printNote("Repairing envelope %s: %v", entry.Key.GetID(), listed.MissingErr)
 		}
-	case !isCopied || listed.IsRecorded:
-		return
-	case listed.MissingErr != nil && !s.reportLoss(listed.MissingErr), listed.MissingErr == nil && listed.IsEmpty():
-		return
+		if err == nil && (remaining.MissingErr == nil || s.reportLoss(remaining.MissingErr)) {
+			entry.ForgetMissingObjects()
+		}
 	}
 	s.recorder.RecordEntry(entry)
+	return err
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,15 +45,20 @@ type catalog struct {
 	source    repository.Source
 	inventory *repository.Inventory
 	sealKeys  jose.JSONWebKeySet
+	// rejectsExtraObjects makes an unexpected object a problem, although it is intact and no reader uses it.
+	rejectsExtraObjects bool
 }
 
-// readCatalog reports a damaged checkpoint or seal key as a problem, because envelopes may be intact.
+// readCatalog reports a damaged descriptor, source, checkpoint or seal key as a problem, because envelopes may be intact.
 func (s Session) readCatalog(ctx context.Context, progress *progress) (_ *catalog, err error) {
 	c := &catalog{Session: s, progress: progress}
-	if c.source, err = s.Repository.ReadSource(ctx); err != nil {
+	if err := c.reportDamage(s.Repository.CheckDescriptor(ctx)); err != nil {
 		return nil, err
-	} else if c.source.ShardCount == 0 {
-		return nil, errEmptyRepository
+	}
+	if c.source, err = s.Repository.ReadSource(ctx); c.source.ShardCount == 0 {
+		return nil, cmp.Or(err, c.getProblems(), errEmptyRepository)
+	} else if err := c.reportDamage(err); err != nil {
+		return nil, err
 	}
 	if c.inventory, err = s.Repository.OpenInventory(ctx, c.source, progress.reportProblem); err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -55,9 +56,10 @@ func (s Session) VerifyRepository(ctx context.Context) (Report, error) {
 	} else if err != nil {
 		return progress.finishReport(err)
 	}
+	c.rejectsExtraObjects = true
 	if err = c.verifySelection(ctx, Selection{}, c.verifyEntry); err == nil {
 		err = cmp.Or(c.inventory.VerifyReferenceSegments(ctx), c.inventory.ReportForeignObjects(ctx))
-		c.describeCheckpoint()
+		c.checkCompleteness(Selection{})
 	}
 	report, err := progress.finishReport(err)
 	return report, suggestRepair(err)
@@ -104,7 +106,10 @@ func (c *catalog) verifySelection(ctx context.Context, selection Selection, veri
 	entryCounts, err := c.visitEntries(ctx, "Verifying", selection, c.Concurrency, func(ctx context.Context, entry repository.Entry) error {
 		err := entry.MissingErr
 		if err == nil {
-			err = cmp.Or(c.Repository.VerifyMarks(ctx, entry), verifyEntry(ctx, entry, verifiedRoots), entry.UnexpectedErr)
+			err = cmp.Or(c.Repository.VerifyMarks(ctx, entry), verifyEntry(ctx, entry, verifiedRoots), c.checkExtraObjects(entry.Discrepancy))
+		}
+		if slices.ContainsFunc(entry.Bundles, func(name repository.BundleName) bool { return name.IsSuperseded }) {
+			err = cmp.Or(err, entry.UnexpectedErr) // A mark that was put back would select another branch.
 		}
 		if err != nil {
 			return c.reportDamage(fmt.Errorf("envelope %s: %w", entry.Key.GetID(), err))
@@ -120,6 +125,19 @@ func (c *catalog) verifySelection(ctx context.Context, selection Selection, veri
 	return c.verifyPolicies(ctx, selection)
 }
 
+// checkExtraObjects prints a note for each extra object that it does not return as damage.
+func (c *catalog) checkExtraObjects(discrepancy repository.Discrepancy) error {
+	switch {
+	case discrepancy.UnexpectedErr != nil && c.rejectsExtraObjects:
+		return discrepancy.UnexpectedErr
+	case discrepancy.UnexpectedErr != nil:
+		c.printNote("The newest objects are used: %v", discrepancy.UnexpectedErr)
+	case discrepancy.OutdatedKey != "" && c.rejectsExtraObjects:
+		c.printNote("The outdated object %s was put back, or left by a concurrent or interrupted run. No command uses it.", discrepancy.OutdatedKey)
+	}
+	return nil
+}
+
 // checkProblems takes the value of --skip-damaged.
 func (c *catalog) checkProblems(skipsDamage bool) error {
 	if problems := c.getProblems(); problems != nil && !skipsDamage {
@@ -128,11 +146,14 @@ func (c *catalog) checkProblems(skipsDamage bool) error {
 	return nil
 }
 
-func (c *catalog) describeCheckpoint() {
+// checkCompleteness reports a problem if no run has been complete, unless selection names its envelopes.
+func (c *catalog) checkCompleteness(selection Selection) {
 	checkpoint := c.inventory.GetCheckpoint()
 	switch {
 	case checkpoint == nil:
 		return
+	case checkpoint.CompleteTime.IsZero() && len(selection.EnvelopeIDs) == 0:
+		c.reportProblem(errors.New("the backup is incomplete: no run has been complete, so the repository may lack envelopes"))
 	case checkpoint.CompleteTime.IsZero():
 		c.printNote("No run has been complete, so the repository may lack envelopes.")
 	default:

@@ -30,8 +30,11 @@ func (e mergeOperation) evaluateScan(request *backupapi.ScanRequest) {
 	if !evaluator.ensureLeadership(e.operation) {
 		return
 	}
-	cursor, afterPositions := advanceBackupCursor(evaluator.protocol, evaluator.peer.confirmedPosition, request)
-	page := &backupapi.ScanPage{Cursor: cursor}
+	cursor, afterPositions := m.advanceBackupCursor(evaluator.peer.confirmedPosition, request)
+	page := &backupapi.ScanPage{
+		Cursor: cursor, OmitsPeerSteps: m.header.ExpressPosition > evaluator.protocol.MirrorPosition,
+		MayLackEnvelopes: evaluator.protocol.IsRecovering() || evaluator.protocol.HasDoubtedBirths(),
+	}
 	var positions [2]uint64
 	copy(positions[:], afterPositions)
 	switch {
@@ -96,7 +99,9 @@ func scanChanges(storage Reader, start []byte, afterPositions [2]uint64, isPurge
 			if !isPurgeOnly {
 				items = append(items, &backupapi.ScanItem{EnvelopeKey: envelopeKey[:], Version: getChangeVersion(row)})
 			} else if row.Type == envelope.StepType_STEP_TYPE_UNSPECIFIED {
-				items = append(items, &backupapi.ScanItem{EnvelopeKey: envelopeKey[:], Tombstone: &backupapi.Tombstone{PurgeTimeUnixMicro: row.TimeUnixMicro}})
+				// The cluster has kept the envelope of a merged purge until the merge.
+				tombstone := &backupapi.Tombstone{PurgeTimeUnixMicro: max(row.TimeUnixMicro, row.RestoreTimeUnixMicro)}
+				items = append(items, &backupapi.ScanItem{EnvelopeKey: envelopeKey[:], Tombstone: tombstone})
 			}
 			return true
 		})

@@ -65,6 +65,7 @@ func (m *machine) applyAmendment(target *history, amendment *Amendment, location
 	case kind == AmendmentKind_AMENDMENT_KIND_PURGE && (!target.exists() || bytes.Equal(target.getLastHash(), amendment.LastHash)):
 		m.buffers.before.loadEntries(target)
 		m.recordPurgeTime(target)
+		m.recordMergedPurge(location)
 		m.deleteSteps(target, 0)
 		m.updateIndexes(target)
 		m.writeTombstone(target, newTombstone(mustDecodeStep(amendment.Step).Request.Fingerprint, target.key.GetOrigin(), crosssite.RestoredBirthPosition))

@@ -175,6 +175,9 @@ func (m *machine) resolveFork(target *history, lastHash []byte) {
 	}
 	birthPosition, steps := target.getMergeBirth().Position, chosen.EncodeSteps()
 	purgeEvent := &FeedRow{Version: target.getVersion() + 1, Status: target.state.GetStatus(), TimeUnixMicro: target.state.GetLastTime()}
+	if m.isVersionActive(clusterversion.CorrectedRules) {
+		purgeEvent.TimeUnixMicro = max(purgeEvent.TimeUnixMicro, m.commandTimeUnixMicro)
+	}
 	commonVersion := target.countCommonSteps(getStepHashes(steps))
 	for _, encoded := range m.readBranchSteps(target.key) {
 		if stored := mustDecode[StoredStep](encoded); !stored.IsPurge {

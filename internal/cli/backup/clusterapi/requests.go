@@ -2,6 +2,7 @@ package clusterapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -64,30 +65,37 @@ func (c *Client) RecordCompletion(ctx context.Context, site ids.Site, startTime 
 	return c.exchangeMessages(ctx, request{path: backupapi.CompletionPath, body: newBody(encoded), site: site, isPinned: true, maxRetryTime: siteRetryTime}, nil)
 }
 
-// ScanShard calls visitItem for each item of all pages at site. It returns the cursor that follows the scan, or nil if the
-// site cannot list the changes after cursor.
+// ScanGaps has the fields of backupapi.ScanPage that any page of a scan has set.
+type ScanGaps struct{ OmitsPeerSteps, MayLackEnvelopes bool }
+
+// ScanResult describes all pages of a scan.
+type ScanResult struct {
+	// Cursor follows the scan. It is nil if the site cannot list the changes after the request's cursor.
+	Cursor *backupapi.Cursor
+	ScanGaps
+}
+
+// ScanShard calls visitItem for each item of all pages at site.
 func (c *Client) ScanShard(ctx context.Context, site ids.Site, shard ids.Shard, mode backupapi.ScanMode, cursor *backupapi.Cursor,
 	visitItem func(ids.EnvelopeKey, *backupapi.ScanItem) error,
-) (next *backupapi.Cursor, _ error) {
+) (result ScanResult, _ error) {
 	for scan := (&backupapi.ScanRequest{Mode: mode, Cursor: cursor}); ; {
 		page, err := c.readScanPage(ctx, site, shard, scan)
 		if err != nil || page.IsCursorVoid {
-			return nil, err
+			return ScanResult{}, err
 		}
-		if next == nil {
-			next = page.Cursor
-		}
+		result = ScanResult{cmp.Or(result.Cursor, page.Cursor), ScanGaps{result.OmitsPeerSteps || page.OmitsPeerSteps, result.MayLackEnvelopes || page.MayLackEnvelopes}}
 		for _, item := range page.Items {
 			key, err := backupapi.DecodeKey(item.EnvelopeKey)
 			if err == nil {
 				err = visitItem(key, item)
 			}
 			if err != nil {
-				return nil, err
+				return ScanResult{}, err
 			}
 		}
 		if scan.Start = page.NextStart; len(scan.Start) == 0 {
-			return next, nil
+			return result, nil
 		}
 	}
 }

@@ -55,6 +55,8 @@ type Entry struct {
 	Discrepancy
 	// objectNames is sorted, and never changed in place.
 	objectNames []string
+	// recordedNames is set only by an Inventory. deletedNames has the objects that the inventory must no longer expect.
+	recordedNames, deletedNames []string
 }
 
 func newEntry(shard ids.Shard, key ids.EnvelopeKey, objectNames []string) Entry {
@@ -77,9 +79,23 @@ func (e *Entry) setObjectNames(objectNames []string) {
 // addObject adds the name unless putErr, which it returns, is set.
 func (e *Entry) addObject(objectName string, putErr error) error {
 	if putErr == nil {
-		e.setObjectNames(slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.objectNames, []string{objectName})))))
+		e.setObjectNames(uniteNames(e.objectNames, []string{objectName}))
 	}
 	return putErr
+}
+
+// ForgetMissingObjects makes Recorder.RecordEntry drop the recorded objects that the entry lacks.
+func (e *Entry) ForgetMissingObjects() {
+	e.deletedNames = uniteNames(e.deletedNames, subtractNames(e.recordedNames, e.objectNames))
+}
+
+// ForgetMarks makes Recorder.RecordEntry drop the marks of the bundles of live's branch, which an interrupted run may have deleted.
+func (e *Entry) ForgetMarks(live *backupapi.Record) {
+	for _, name := range e.Bundles {
+		if len(e.Bundles) > 1 && live.HasStep(name.Version, name.StepHash[:]) {
+			e.deletedNames = uniteNames(e.deletedNames, []string{name.getObjectName() + supersededSuffix})
+		}
+	}
 }
 
 // IsEmpty reports whether the repository has nothing of the envelope.
@@ -181,7 +197,9 @@ func (r *Repository) findListedEntry(ctx context.Context, source Source, id ids.
 func (r *Repository) eraseEntryObjects(ctx context.Context, entry *Entry, namePrefix string) error {
 	err := r.eraseObjects(ctx, entry.getPrefix()+namePrefix)
 	if err == nil {
-		entry.setObjectNames(slices.DeleteFunc(slices.Clone(entry.objectNames), func(name string) bool { return strings.HasPrefix(name, namePrefix) }))
+		erased := slices.DeleteFunc(slices.Clone(entry.objectNames), func(name string) bool { return !strings.HasPrefix(name, namePrefix) })
+		entry.setObjectNames(subtractNames(entry.objectNames, erased))
+		entry.deletedNames = uniteNames(entry.deletedNames, erased)
 	}
 	return err
 }
@@ -246,7 +264,7 @@ func (r *Repository) VerifyMarks(ctx context.Context, entry Entry) (err error) {
 func (r *Repository) DeleteDamagedMarks(ctx context.Context, entry *Entry) error {
 	for _, name := range entry.listMarks() {
 		err := r.verifyName(ctx, entry.getPrefix()+name)
-		if err != nil && ignoreDamage(err) == nil {
+		if err != nil && IgnoreDamage(err) == nil {
 			err = r.eraseEntryObjects(ctx, entry, name)
 		}
 		if err != nil {

@@ -73,7 +73,8 @@ func (r *Repository) readManifest(ctx context.Context, entry Entry, name BundleN
 	})
 }
 
-func (r *Repository) readRecord(ctx context.Context, entry Entry, name BundleName) (*backupapi.Record, error) {
+// ReadRecord returns the record of a bundle, without a check of its files, hash chain or seal.
+func (r *Repository) ReadRecord(ctx context.Context, entry Entry, name BundleName) (*backupapi.Record, error) {
 	record := &backupapi.Record{}
 	return record, r.readManifest(ctx, entry, name, func(manifest *bundle.Manifest) error { return record.UnmarshalVT(manifest.Record) })
 }

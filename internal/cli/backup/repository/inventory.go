@@ -26,12 +26,11 @@ type Discrepancy struct {
 	IsRecorded bool
 	// MissingErr names an object that no other has replaced, so the remaining ones may be outdated.
 	MissingErr error
-	// UnexpectedErr names an object that is not in the inventory, although all runs have finished.
+	// UnexpectedErr names an object that is not in the inventory, and that no run can have left.
 	UnexpectedErr error
+	// OutdatedKey names an object that is not in the inventory and is older than one that is, if a run may have left it.
+	OutdatedKey string
 }
-
-// GetDamage returns nil if the objects are those that the runs have stored.
-func (d Discrepancy) GetDamage() error { return cmp.Or(d.MissingErr, d.UnexpectedErr) }
 
 // Inventory compares listings with the names that the runs have recorded. It needs no lock, and is safe for concurrent use.
 type Inventory struct {
@@ -100,18 +99,19 @@ func (i *Inventory) listRecorded(ctx context.Context, section Section, keyPrefix
 	}
 }
 
-// mayLackObjects reports whether a run has been in progress, or has not finished, since OpenInventory. A run creates and deletes these in the opposite order.
+// mayLackObjects reports whether a run has been in progress, unfinished or concurrent since OpenInventory. A run creates and deletes these in the opposite order.
 func (i *Inventory) mayLackObjects(ctx context.Context) (bool, error) {
 	if i.isIncomplete.Load() {
 		return true, nil
 	}
 	lockKey, lockErr := i.repository.findFirstKey(ctx, sharedLockPrefix, "")
 	isUnfinished, markerErr := i.repository.hasObject(ctx, unfinishedRunKey)
+	hasOverlap, overlapErr := i.repository.hasObject(ctx, concurrentRunsKey)
 	current, checkpointErr := i.repository.ReadCheckpoint(ctx, i.source)
-	if err := cmp.Or(lockErr, markerErr, checkpointErr); err != nil {
+	if err := cmp.Or(lockErr, markerErr, overlapErr, checkpointErr); err != nil {
 		return false, err
 	}
-	if lockKey != "" || isUnfinished || current.ID != i.firstCheckpoint.ID {
+	if lockKey != "" || isUnfinished || hasOverlap || current.ID != i.firstCheckpoint.ID {
 		i.isIncomplete.Store(true)
 	}
 	return i.isIncomplete.Load(), nil
@@ -129,15 +129,21 @@ func (i *Inventory) compareNames(ctx context.Context, prefix string, recorded, l
 			result.MissingErr = newDamageError(prefix+name, errMissingObject)
 		}
 	}
-	index := slices.IndexFunc(listed, func(name string) bool { return name != prunedName && !slices.Contains(recorded, name) })
-	if index < 0 {
-		return result, nil
+	for _, name := range subtractNames(subtractNames(listed, recorded), []string{prunedName}) {
+		generation := parseGeneration(name) // That of a bundle is its version.
+		isOutdated := generation > 0 && slices.ContainsFunc(recorded, func(other string) bool { return parseGeneration(other) > generation })
+		// In format version 1, the line of a slow run could replace a newer one.
+		mayHaveStaleLine := i.checkpoint.Load().FormatVersion < formatVersion && len(recorded) > 0 && !isOutdated
+		switch mayLackObjects, err := i.mayLackObjects(ctx); {
+		case err != nil:
+			return result, err
+		case !mayLackObjects && !mayHaveStaleLine:
+			result.UnexpectedErr = newDamageError(prefix+name, errUnexpectedObject)
+		case isOutdated:
+			result.OutdatedKey = prefix + name
+		}
 	}
-	mayLackObjects, err := i.mayLackObjects(ctx)
-	if !mayLackObjects {
-		result.UnexpectedErr = newDamageError(prefix+listed[index], errUnexpectedObject)
-	}
-	return result, err
+	return result, nil
 }
 
 // ListEntries is Repository.ListEntries with each Discrepancy. It also yields the envelopes of which all objects are missing.
@@ -149,7 +155,7 @@ func (i *Inventory) ListEntries(ctx context.Context, shard ids.Shard, keyPrefix 
 			if err == nil {
 				entry, err = i.checkEntry(ctx, shard, row[0], row[1])
 			}
-			if (err != nil || !entry.IsEmpty() || entry.GetDamage() != nil) && (!yield(entry, err) || err != nil) {
+			if (err != nil || !entry.IsEmpty() || entry.MissingErr != nil) && (!yield(entry, err) || err != nil) {
 				return
 			}
 		}
@@ -167,6 +173,7 @@ func (i *Inventory) checkEntry(ctx context.Context, shard ids.Shard, recorded, l
 		return entry, err
 	}
 	for {
+		entry.recordedNames = recorded.names
 		result, err := i.compareNames(ctx, entry.getPrefix(), recorded.names, entry.objectNames, func(name string) (bool, error) {
 			return i.isEnvelopeObjectReplaced(ctx, entry, name)
 		})
@@ -182,7 +189,14 @@ func (i *Inventory) checkEntry(ctx context.Context, shard ids.Shard, recorded, l
 	}
 }
 
-// isEnvelopeObjectReplaced accepts the absence of a pruned bundle, and of one whose last step is in a bundle of an unfinished run.
+// CheckChangedEntry compares again an entry of ListEntries after a run has changed its objects.
+func (i *Inventory) CheckChangedEntry(ctx context.Context, entry Entry) (Discrepancy, error) {
+	key := backupapi.FormatKey(entry.Key)
+	checked, err := i.checkEntry(ctx, entry.Shard, directory{key: key, names: subtractNames(entry.recordedNames, entry.deletedNames)}, directory{key: key, names: entry.objectNames})
+	return checked.Discrepancy, err
+}
+
+// isEnvelopeObjectReplaced accepts the absence of a pruned bundle, and of one whose last step is in another bundle.
 func (i *Inventory) isEnvelopeObjectReplaced(ctx context.Context, entry Entry, objectName string) (bool, error) {
 	missing, isMark, isBundle := parseBundleName(objectName)
 	switch {
@@ -190,22 +204,23 @@ func (i *Inventory) isEnvelopeObjectReplaced(ctx context.Context, entry Entry, o
 		return false, nil
 	case entry.IsPruned:
 		err := i.repository.VerifyMarks(ctx, entry)
-		return err == nil, ignoreDamage(err)
+		return err == nil, IgnoreDamage(err)
 	case isMark && slices.Contains(entry.objectNames, missing.getObjectName()):
 		return false, nil
 	}
 	for _, name := range entry.Bundles {
-		record, err := i.repository.readRecord(ctx, entry, name)
-		if ignoreDamage(err) != nil {
+		record, err := i.repository.ReadRecord(ctx, entry, name)
+		if IgnoreDamage(err) != nil {
 			return false, err
 		} else if err == nil && record.HasStep(missing.Version, missing.StepHash[:]) {
-			return i.mayLackObjects(ctx)
+			return true, nil
 		}
 	}
 	return false, nil
 }
 
-func ignoreDamage(err error) error {
+// IgnoreDamage returns nil for an error that wraps ErrDamaged.
+func IgnoreDamage(err error) error {
 	if errors.Is(err, ErrDamaged) {
 		return nil
 	}
@@ -237,7 +252,7 @@ func (i *Inventory) FindEntry(ctx context.Context, id ids.EnvelopeID) (Entry, er
 	if err != nil {
 		return Entry{}, err
 	}
-	return i.checkEntry(ctx, shard, recorded, directory{backupapi.FormatKey(entry.Key), entry.objectNames})
+	return i.checkEntry(ctx, shard, recorded, directory{key: backupapi.FormatKey(entry.Key), names: entry.objectNames})
 }
 
 // ListPolicies yields the policies whose subjects start with keyPrefix, each with its Discrepancy. It ends after an error.
@@ -248,7 +263,7 @@ func (i *Inventory) ListPolicies(ctx context.Context, keyPrefix []byte) iter.Seq
 			if err == nil {
 				entry, err = i.checkPolicy(ctx, row[0], row[1])
 			}
-			if (err != nil || len(entry.objectNames) > 0 || entry.GetDamage() != nil) && (!yield(entry, err) || err != nil) {
+			if (err != nil || len(entry.objectNames) > 0 || entry.MissingErr != nil) && (!yield(entry, err) || err != nil) {
 				return
 			}
 		}
@@ -269,12 +284,38 @@ func (i *Inventory) checkPolicy(ctx context.Context, recorded, listed directory)
 		return entry, err
 	}
 	entry.Discrepancy, err = i.compareNames(ctx, getPolicyPrefix(subject), recorded.names, entry.objectNames, func(name string) (bool, error) {
-		if envelope.HasOnlyTombstone() || entry.getGeneration() <= parseGeneration(name) {
-			return envelope.HasOnlyTombstone(), nil
-		}
-		return i.mayLackObjects(ctx)
+		return envelope.HasTombstone || entry.getGeneration() > parseGeneration(name), nil
 	})
+	if envelope.HasTombstone && !envelope.IsPruned {
+		entry.UnexpectedErr = nil // No scan lists the policy of a purged envelope, so no run records what an interrupted one has stored.
+	}
 	return entry, err
+}
+
+// IgnoreDamageOfPurgedPolicy takes the error of reading a policy. A purge proves that no hold was active, so nothing needs that policy.
+func (i *Inventory) IgnoreDamageOfPurgedPolicy(ctx context.Context, subject ids.EnvelopeKey, readErr error) error {
+	if !errors.Is(readErr, ErrDamaged) {
+		return readErr
+	}
+	if envelope, err := i.repository.ReadEntry(ctx, i.source, subject); err != nil || envelope.HasTombstone {
+		return err
+	}
+	return readErr
+}
+
+// ListIncompleteReferences yields the envelope of each reference, recorded or listed, that lacks its object or its root's content.
+func (i *Inventory) ListIncompleteReferences(ctx context.Context) iter.Seq2[ids.EnvelopeKey, error] {
+	return func(yield func(ids.EnvelopeKey, error) bool) {
+		for row, err := range zipDirectories(i.listRecorded(ctx, referenceSection, ""), i.repository.listReferenceDirectories(ctx)) {
+			var envelope ids.EnvelopeKey
+			if err == nil {
+				_, envelope, err = parseReference(cmp.Or(row[0].key, row[1].key))
+			}
+			if (err != nil || len(row[1].names) == 0) && (!yield(envelope, err) || err != nil) {
+				return
+			}
+		}
+	}
 }
 
 // VisitRootReferences calls visit for each reference that a run has written, also if it was deleted since.
@@ -302,7 +343,7 @@ func (i *Inventory) VerifyReferenceSegments(ctx context.Context) error {
 	return err
 }
 
-var validObjectKey = regexp.MustCompile(`^(repository\.json|source|checkpoint|unfinished-run|(locks|seal-keys|inventory/\w+)/[\w-]+|` +
+var validObjectKey = regexp.MustCompile(`^(repository\.json|source|checkpoint|unfinished-run|concurrent-runs|(locks|seal-keys|inventory/\w+)/[\w-]+|` +
 	`envelopes/\d+/[0-9a-f]{66}/(tombstone|pruned|\d+(-[0-9a-f]{64}){2}(\.open)?(\.superseded)?)|policies/[0-9a-f]{66}/\d+-\w+|` +
 	`roots/[0-9a-f]{2}/[0-9a-f]+/(content|references/[0-9a-f]{66}))$`)
 

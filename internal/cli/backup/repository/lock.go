@@ -53,8 +53,8 @@ func (r *Repository) deleteEndedLocks(ctx context.Context) error {
 	return nil
 }
 
-func (l *Lock) isOnlyLock(ctx context.Context) (bool, error) {
-	for objectKey, err := range l.repository.listKeys(ctx, locksPrefix, "") {
+func (l *Lock) isOnlyLock(ctx context.Context, prefix string) (bool, error) {
+	for objectKey, err := range l.repository.listKeys(ctx, prefix, "") {
 		if objectKey != l.objectKey {
 			return false, err
 		}

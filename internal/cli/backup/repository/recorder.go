@@ -18,7 +18,10 @@ import (
 
 const (
 	// unfinishedRunKey holds the id of the last run that has started. While it exists, the inventory may lack objects.
-	unfinishedRunKey      = "unfinished-run"
+	unfinishedRunKey = "unfinished-run"
+	// concurrentRunsKey exists from an overlap of two runs until a run has compared all shards alone. One of the two
+	// may have written an object behind the other's cursor, which no later scan of changes names.
+	concurrentRunsKey     = "concurrent-runs"
 	maxActiveSectionCount = 16
 )
 
@@ -28,24 +31,35 @@ type Recorder struct {
 	repository *Repository
 	source     Source
 	runID      string
-	// isFirstWriter means that the inventory had all objects at the start, and wasAlone that no other process had a lock then.
+	// isFirstWriter means that the inventory had all objects at the start, and wasAlone that no other process had a shared lock then.
 	isFirstWriter, wasAlone bool
 	// committedID is that of the checkpoint that this run has last written.
 	committedID string
 	// isOverwritten means that a concurrent run may have replaced that checkpoint by one without this run's segments.
 	isOverwritten bool
 	hasGarbage    bool
+	// HasRaisedFormat means that the earlier runs had format version 1, whose lines may have replaced newer ones.
+	HasRaisedFormat bool
 
 	mutex        sync.Mutex
-	pending      map[Section]map[string][]string
+	pending      map[Section]map[string]directory
 	pendingCount int
 }
 
 // StartRun must precede the first write of a run, which holds lock.
 func (r *Repository) StartRun(ctx context.Context, source Source, lock *Lock) (*Recorder, error) {
-	w := &Recorder{repository: r, source: source, runID: rand.Text(), pending: map[Section]map[string][]string{}}
-	var err error
-	if w.wasAlone, err = lock.isOnlyLock(ctx); err != nil {
+	w := &Recorder{repository: r, source: source, runID: rand.Text(), pending: map[Section]map[string]directory{}}
+	found, err := r.readDescriptor(ctx)
+	if err == nil {
+		w.wasAlone, err = lock.isOnlyLock(ctx, sharedLockPrefix)
+	}
+	if w.HasRaisedFormat = found.Version < formatVersion; err == nil && (!w.wasAlone || w.HasRaisedFormat) {
+		err = r.putBytes(ctx, concurrentRunsKey, nil)
+	}
+	if err == nil && w.HasRaisedFormat {
+		err = r.putDescriptor(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	isUnfinished, err := r.hasObject(ctx, unfinishedRunKey)
@@ -59,20 +73,22 @@ func (w *Recorder) recordDirectory(section Section, recorded directory) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.pending[section] == nil {
-		w.pending[section] = map[string][]string{}
+		w.pending[section] = map[string]directory{}
 	}
-	w.pending[section][recorded.key] = recorded.names
+	w.pending[section][recorded.key] = w.pending[section][recorded.key].applyLine(recorded)
 	w.pendingCount++
 }
 
-// RecordEntry replaces the names that the inventory has for an envelope.
+// RecordEntry adds the objects of entry to the inventory, and removes only those that entry has deleted or forgotten.
 func (w *Recorder) RecordEntry(entry Entry) {
-	w.recordDirectory(getShardSection(entry.Shard), directory{backupapi.FormatKey(entry.Key), entry.objectNames})
+	w.recordDirectory(getShardSection(entry.Shard), directory{
+		key: backupapi.FormatKey(entry.Key), names: entry.objectNames, isAmendment: true, deletedNames: subtractNames(entry.deletedNames, entry.objectNames),
+	})
 }
 
 // RecordPolicy replaces the names that the inventory has for a policy.
 func (w *Recorder) RecordPolicy(entry PolicyEntry) {
-	w.recordDirectory(policySection, directory{backupapi.FormatKey(entry.Subject), entry.objectNames})
+	w.recordDirectory(policySection, directory{key: backupapi.FormatKey(entry.Subject), names: entry.objectNames})
 }
 
 // RecordRootReference is for Inventory.VisitRootReferences.
@@ -91,7 +107,7 @@ func (w *Recorder) CountPending() int {
 func (w *Recorder) Commit(ctx context.Context, update func(checkpoint *Checkpoint, isOverwritten bool)) error {
 	w.mutex.Lock()
 	pending := w.pending
-	w.pending, w.pendingCount = map[Section]map[string][]string{}, 0
+	w.pending, w.pendingCount = map[Section]map[string]directory{}, 0
 	w.mutex.Unlock()
 	checkpoint, err := w.repository.ReadCheckpoint(ctx, w.source)
 	if err == nil {
@@ -103,12 +119,15 @@ func (w *Recorder) Commit(ctx context.Context, update func(checkpoint *Checkpoin
 		err = w.repository.PutCheckpoint(ctx, checkpoint)
 		w.committedID = checkpoint.ID
 	}
+	if err == nil {
+		err = w.repository.CheckDescriptor(ctx)
+	}
 	// The records of a failed commit are lost too.
 	w.isOverwritten = w.isOverwritten || err != nil
 	return err
 }
 
-func (w *Recorder) appendSegments(ctx context.Context, checkpoint *Checkpoint, pending map[Section]map[string][]string) error {
+func (w *Recorder) appendSegments(ctx context.Context, checkpoint *Checkpoint, pending map[Section]map[string]directory) error {
 	var writes errgroup.Group
 	writes.SetLimit(maxActiveSectionCount)
 	sections := slices.Collect(maps.Keys(pending))
@@ -152,8 +171,9 @@ func (w *Recorder) DropDamagedSegments(ctx context.Context) error {
 }
 
 // FinishRun follows the last Commit of a run that has recorded all its writes. hasVisitedAllChanges means that it has also
-// recorded those of interrupted runs. Beside another lock it does nothing, because that process may use the checkpoint that it has read.
-func (w *Recorder) FinishRun(ctx context.Context, lock *Lock, hasVisitedAllChanges bool) error {
+// recorded those of interrupted runs, and hasComparedAll that it has done so from the listing. Beside another lock it does nothing,
+// because that process may use the checkpoint that it has read.
+func (w *Recorder) FinishRun(ctx context.Context, lock *Lock, hasVisitedAllChanges, hasComparedAll bool) error {
 	var segmentKeys []string
 	if w.hasGarbage {
 		for objectKey, err := range w.repository.listKeys(ctx, segmentsPrefix, "") {
@@ -163,24 +183,27 @@ func (w *Recorder) FinishRun(ctx context.Context, lock *Lock, hasVisitedAllChang
 			segmentKeys = append(segmentKeys, objectKey)
 		}
 	}
-	if isAlone, err := lock.isOnlyLock(ctx); !isAlone {
+	if isAlone, err := lock.isOnlyLock(ctx, locksPrefix); !isAlone {
 		return err
 	}
 	var deletions errgroup.Group
 	deletions.Go(func() error { return w.repository.deleteUnusedSegments(ctx, w.source, segmentKeys) })
 	if w.wasAlone && !w.isOverwritten && (w.isFirstWriter || hasVisitedAllChanges) {
-		deletions.Go(func() error { return w.deleteRunMarker(ctx) })
+		deletions.Go(func() error { return w.deleteRunMarkers(ctx, hasComparedAll) })
 	}
 	return deletions.Wait()
 }
 
-func (w *Recorder) deleteRunMarker(ctx context.Context) error {
+func (w *Recorder) deleteRunMarkers(ctx context.Context, hasComparedAll bool) error {
 	var lastRunID string
 	err := w.repository.readBytes(ctx, unfinishedRunKey, func(content []byte) error {
 		lastRunID = string(content)
 		return nil
 	})
-	if lastRunID == w.runID {
+	if lastRunID == w.runID && hasComparedAll {
+		err = w.repository.eraseObjects(ctx, concurrentRunsKey)
+	}
+	if lastRunID == w.runID && err == nil {
 		return w.repository.eraseObjects(ctx, unfinishedRunKey)
 	} else if IsMissingObject(err) {
 		return nil

@@ -4,8 +4,6 @@ package repository
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,13 +15,6 @@ import (
 	"filippo.io/age"
 
 	"serafin.example/store/internal/archive/objectstore"
-)
-
-const (
-	descriptorKey     = "repository.json"
-	formatName        = "serafin-backup"
-	formatVersion     = 1
-	maxDescriptorSize = 4 << 10
 )
 
 // ErrDamaged is wrapped by the error for an object that is missing, or has other bytes than were written.
@@ -43,14 +34,6 @@ func wrapStoreError(err error) error {
 	return nil
 }
 
-// descriptor is the only object with content that is not encrypted.
-type descriptor struct {
-	Format  string `json:"format"`
-	Version int    `json:"version"`
-	ID      string `json:"repository_id"`
-	KeyID   string `json:"key_id"`
-}
-
 // Repository is safe for concurrent use.
 type Repository struct {
 	store objectstore.Store
@@ -60,45 +43,8 @@ type Repository struct {
 	transferredBytes atomic.Int64
 	// endedLockKeys has the locks of this process that await their deletion.
 	endedLockKeys sync.Map
-}
-
-// Create makes a repository in an empty store.
-func Create(ctx context.Context, store objectstore.Store, key *Key) error {
-	for object, err := range store.List(ctx, "", "") {
-		if err != nil {
-			return wrapStoreError(err)
-		}
-		return fmt.Errorf("the location is not empty: it has the object %.200q", object.Key)
-	}
-	encoded, err := json.Marshal(descriptor{Format: formatName, Version: formatVersion, ID: rand.Text(), KeyID: key.getID()})
-	if err != nil {
-		return err
-	}
-	return wrapStoreError(store.Put(ctx, descriptorKey, int64(len(encoded)), bytes.NewReader(encoded)))
-}
-
-// Open fails unless store holds a repository that was created with key.
-func Open(ctx context.Context, store objectstore.Store, key *Key) (*Repository, error) {
-	body, err := store.Get(ctx, descriptorKey, 0, objectstore.ToEnd)
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return nil, fmt.Errorf("the location has no %s, so it is not a backup repository; `serafin backup init` creates one", descriptorKey)
-	} else if err != nil {
-		return nil, wrapStoreError(err)
-	}
-	defer body.Close()
-	encoded, err := io.ReadAll(io.LimitReader(body, maxDescriptorSize))
-	var found descriptor
-	switch {
-	case err != nil:
-		return nil, wrapStoreError(err)
-	case json.Unmarshal(encoded, &found) != nil || found.Format != formatName || found.ID == "":
-		return nil, newDamageError(descriptorKey, errors.New("it does not describe a backup repository"))
-	case found.Version != formatVersion:
-		return nil, fmt.Errorf("the repository has format version %d; this program reads version %d", found.Version, formatVersion)
-	case found.KeyID != key.getID():
-		return nil, errors.New("wrong key: the repository was created with another key file")
-	}
-	return &Repository{store: store, key: key, id: found.ID}, nil
+	// hasSource is set once ReadSource has found one.
+	hasSource atomic.Bool
 }
 
 // GetID returns the random id that Create has chosen.

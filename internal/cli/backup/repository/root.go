@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"regexp"
 	"strings"
 
 	"serafin.example/store/internal/base/ids"
@@ -72,6 +73,28 @@ func (r *Repository) ListRootReferences(ctx context.Context, root ids.FileKey) i
 	return func(yield func(ids.EnvelopeKey, error) bool) {
 		for objectKey, err := range r.listKeys(ctx, prefix, "") {
 			if key, parseErr := backupapi.ParseKey(strings.TrimPrefix(objectKey, prefix)); (err != nil || parseErr == nil) && !yield(key, err) {
+				return
+			}
+		}
+	}
+}
+
+var validReferenceKey = regexp.MustCompile(fmt.Sprintf(`^(roots/[0-9a-f]{2}/([0-9a-f]{%d})/)references/([0-9a-f]{66})$`, 2*ids.FileKeyLength))
+
+// listReferenceDirectories yields each reference object under its key in the inventory. The names have rootContentName if that exists.
+func (r *Repository) listReferenceDirectories(ctx context.Context) directories {
+	return func(yield func(directory, error) bool) {
+		var contentKey string
+		for objectKey, err := range r.listKeys(ctx, rootsPrefix, "") {
+			var listed directory
+			if strings.HasSuffix(objectKey, "/"+rootContentName) {
+				contentKey = objectKey // It sorts before the references.
+			} else if match := validReferenceKey.FindStringSubmatch(objectKey); match != nil {
+				if listed.key = match[2] + match[3]; contentKey == match[1]+rootContentName {
+					listed.names = []string{rootContentName}
+				}
+			}
+			if (err != nil || listed.key != "") && !yield(listed, err) {
 				return
 			}
 		}

@@ -22,6 +22,8 @@ const (
 	// A segment below minSegmentSize is always merged with the next one.
 	minSegmentSize = 16 << 10
 	maxLineLength  = 16 << 20
+	// amendmentField follows the key in the line of an amendment, and deletionPrefix precedes each of its deletedNames.
+	amendmentField, deletionPrefix = "+", "-"
 )
 
 // Section names a part of the inventory: the envelopes of one shard, the policies, or the references of shared roots.
@@ -34,7 +36,7 @@ const (
 
 func getShardSection(shard ids.Shard) Section { return Section(strconv.Itoa(int(shard))) }
 
-// Segment is an immutable object with one line for each directory, in ascending order. A later segment's line replaces an earlier one's.
+// Segment is an immutable object with one line for each directory, in ascending order. A later segment's line replaces or amends an earlier one's.
 type Segment struct {
 	ObjectKey string `json:"object_key"`
 	Size      int64  `json:"size"`
@@ -44,10 +46,57 @@ type Segment struct {
 type directory struct {
 	key   string
 	names []string
+	// An amendment keeps the names of the earlier lines, except deletedNames. So a run drops no name that it has not seen.
+	isAmendment  bool
+	deletedNames []string
 }
 
 func (d directory) formatLine() string {
-	return strings.Join(slices.Concat([]string{d.key}, d.names), " ") + "\n"
+	fields := []string{d.key}
+	if d.isAmendment {
+		fields = append(fields, amendmentField)
+	}
+	for _, name := range d.deletedNames {
+		fields = append(fields, deletionPrefix+name)
+	}
+	return strings.Join(append(fields, d.names...), " ") + "\n"
+}
+
+func parseLine(line string) directory {
+	fields := strings.Split(line, " ")
+	parsed := directory{key: fields[0]}
+	for _, field := range fields[1:] {
+		if name, isDeleted := strings.CutPrefix(field, deletionPrefix); isDeleted {
+			parsed.deletedNames = append(parsed.deletedNames, name)
+		} else if field == amendmentField {
+			parsed.isAmendment = true
+		} else {
+			parsed.names = append(parsed.names, field)
+		}
+	}
+	return parsed
+}
+
+// applyLine returns one line with the effect of d and then later. d may be the zero value.
+func (d directory) applyLine(later directory) directory {
+	if d.key == "" || !later.isAmendment {
+		return later
+	}
+	d.names = uniteNames(subtractNames(d.names, later.deletedNames), later.names)
+	if d.isAmendment {
+		d.deletedNames = subtractNames(uniteNames(d.deletedNames, later.deletedNames), d.names)
+	}
+	return d
+}
+
+// uniteNames returns a new, sorted slice.
+func uniteNames(names, added []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, added))))
+}
+
+// subtractNames returns a new slice.
+func subtractNames(names, removed []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(removed, name) })
 }
 
 type directories = iter.Seq2[directory, error]
@@ -56,7 +105,7 @@ func parseDirectories(source io.Reader) directories {
 	return func(yield func(directory, error) bool) {
 		lines := bufio.NewScanner(source)
 		for lines.Buffer(nil, maxLineLength); lines.Scan(); {
-			if fields := strings.Split(lines.Text(), " "); !yield(directory{fields[0], fields[1:]}, nil) {
+			if !yield(parseLine(lines.Text()), nil) {
 				return
 			}
 		}
@@ -108,12 +157,13 @@ func zipDirectories(sources ...directories) iter.Seq2[[]directory, error] {
 func mergeDirectories(sources ...directories) directories {
 	return func(yield func(directory, error) bool) {
 		for row, err := range zipDirectories(sources...) {
-			slices.Reverse(row)
-			var newest directory
-			if err == nil {
-				newest = row[slices.IndexFunc(row, func(d directory) bool { return d.key != "" })]
+			var merged directory
+			for _, line := range row {
+				if line.key != "" {
+					merged = merged.applyLine(line)
+				}
 			}
-			if !yield(newest, err) {
+			if !yield(merged, err) {
 				return
 			}
 		}
@@ -161,10 +211,10 @@ func (r *Repository) loadSegments(ctx context.Context, segments []Segment) (load
 }
 
 // appendSegment merges changes with the last segments while those are at most twice as large, so each line is rewritten O(log n) times.
-func (r *Repository) appendSegment(ctx context.Context, section Section, segments []Segment, changes map[string][]string) ([]Segment, error) {
+func (r *Repository) appendSegment(ctx context.Context, section Section, segments []Segment, changes map[string]directory) ([]Segment, error) {
 	var added strings.Builder
 	for _, key := range slices.Sorted(maps.Keys(changes)) {
-		added.WriteString(directory{key, changes[key]}.formatLine())
+		added.WriteString(changes[key].formatLine())
 	}
 	keptCount := len(segments)
 	for size := int64(added.Len()); keptCount > 0 && segments[keptCount-1].Size <= max(2*size, minSegmentSize); keptCount-- {
@@ -179,6 +229,9 @@ func (r *Repository) appendSegment(ctx context.Context, section Section, segment
 	defer content.releaseStorage()
 	writer := bufio.NewWriter(&content)
 	for merged, err := range mergeDirectories(append(loaded.listSources(), parseDirectories(strings.NewReader(added.String())))...) {
+		if keptCount == 0 {
+			merged.isAmendment, merged.deletedNames = false, nil
+		}
 		if err == nil {
 			_, err = writer.WriteString(merged.formatLine())
 		}

@@ -20,10 +20,10 @@ func TestSegmentsKeepLastRecordWithFewRewrites(t *testing.T) {
 	var segments []Segment
 	var addedSize int64
 	for commit := range commitCount {
-		changes := map[string][]string{}
+		changes := map[string]directory{}
 		for range recordsPerCommit {
-			changed := directory{fmt.Sprintf("%066d", rand.N(commitCount*recordsPerCommit)), slices.Repeat([]string{fmt.Sprintf("%0130d", commit)}, rand.N(3))}
-			changes[changed.key], expected[changed.key] = changed.names, changed.names
+			changed := directory{key: fmt.Sprintf("%066d", rand.N(commitCount*recordsPerCommit)), names: slices.Repeat([]string{fmt.Sprintf("%0130d", commit)}, rand.N(3))}
+			changes[changed.key], expected[changed.key] = changed, changed.names
 			addedSize += int64(len(changed.formatLine()))
 		}
 		segments, err = r.appendSegment(t.Context(), policySection, segments, changes)
@@ -39,7 +39,7 @@ func TestSegmentsKeepLastRecordWithFewRewrites(t *testing.T) {
 	for merged, err := range mergeDirectories(loaded.listSources()...) {
 		require.NoError(t, err)
 		require.Less(t, previousKey, merged.key)
-		actual[merged.key], previousKey = merged.names, merged.key
+		actual[merged.key], previousKey = append([]string{}, merged.names...), merged.key
 	}
 	require.Equal(t, expected, actual)
 }

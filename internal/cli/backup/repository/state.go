@@ -29,6 +29,10 @@ type Source struct {
 type Checkpoint struct {
 	// ID is random, and changes with each write.
 	ID string `json:"id"`
+	// These three are copies, so that neither the descriptor nor the object source is essential. Format version 1 lacks them.
+	FormatVersion int    `json:"format_version"`
+	RepositoryID  string `json:"repository_id"`
+	Source        Source `json:"source"`
 	// Shards is indexed by shard.
 	Shards []ShardCheckpoint `json:"shards"`
 	// Inventory has the segments of each section, oldest first.
@@ -67,30 +71,60 @@ func (r *Repository) readJSON(ctx context.Context, objectKey string, value any) 
 	return r.readBytes(ctx, objectKey, func(encoded []byte) error { return json.Unmarshal(encoded, value) })
 }
 
-// ReadSource returns the zero value before the first run.
+// ReadSource returns the zero value before the first run. With an error that wraps ErrDamaged it returns the checkpoint's copy if
+// that is intact, whose ClusterID is empty in format version 1.
 func (r *Repository) ReadSource(ctx context.Context) (source Source, err error) {
-	if err = r.readJSON(ctx, sourceKey, &source); !IsMissingObject(err) {
-		return source, err
+	if err = r.readJSON(ctx, sourceKey, &source); IsMissingObject(err) {
+		if isUsed, listErr := r.hasObjectsOfRun(ctx); listErr != nil {
+			return source, listErr
+		} else if !isUsed && r.hasSource.Load() {
+			return source, errors.New("the repository has been emptied since this command began")
+		} else if !isUsed {
+			return source, nil
+		}
+		err = r.readJSON(ctx, sourceKey, &source) // The first run may have begun meanwhile.
 	}
+	if errors.Is(err, ErrDamaged) {
+		var checkpoint Checkpoint
+		err = cmp.Or(IgnoreDamage(r.readJSON(ctx, checkpointKey, &checkpoint)), err)
+		source = Source{ClusterID: checkpoint.Source.ClusterID, ShardCount: len(checkpoint.Shards)}
+	}
+	if source.ShardCount > 0 {
+		r.hasSource.Store(true)
+	}
+	return source, err
+}
+
+func (r *Repository) hasObjectsOfRun(ctx context.Context) (bool, error) {
 	for _, prefix := range []string{sealKeysPrefix, segmentsPrefix, envelopesPrefix, policiesPrefix} {
-		if first, listErr := r.findFirstKey(ctx, prefix, ""); first != "" || listErr != nil {
-			return source, cmp.Or(listErr, r.readJSON(ctx, sourceKey, &source)) // The first run may have begun meanwhile.
+		if first, err := r.findFirstKey(ctx, prefix, ""); first != "" || err != nil {
+			return first != "", err
 		}
 	}
-	return source, nil
+	return false, nil
 }
 
 // PutSource binds the repository to a cluster, with an empty checkpoint.
 func (r *Repository) PutSource(ctx context.Context, source Source) error {
-	if err := r.PutCheckpoint(ctx, NewCheckpoint(source)); err != nil {
-		return err
+	err := r.PutCheckpoint(ctx, NewCheckpoint(source))
+	if err == nil {
+		err = r.ReplaceSource(ctx, source)
 	}
-	return r.putJSON(ctx, sourceKey, source)
+	return err
+}
+
+// ReplaceSource keeps the checkpoint.
+func (r *Repository) ReplaceSource(ctx context.Context, source Source) error {
+	err := r.putJSON(ctx, sourceKey, source)
+	if err == nil {
+		r.hasSource.Store(true)
+	}
+	return err
 }
 
 // NewCheckpoint returns the checkpoint before the first run.
 func NewCheckpoint(source Source) *Checkpoint {
-	return &Checkpoint{Shards: make([]ShardCheckpoint, source.ShardCount), Inventory: map[Section][]Segment{}}
+	return &Checkpoint{Source: source, Shards: make([]ShardCheckpoint, source.ShardCount), Inventory: map[Section][]Segment{}}
 }
 
 // ReadCheckpoint takes the result of ReadSource.
@@ -102,12 +136,13 @@ func (r *Repository) ReadCheckpoint(ctx context.Context, source Source) (*Checkp
 	if len(checkpoint.Shards) != source.ShardCount {
 		return nil, newDamageError(checkpointKey, fmt.Errorf("it has %d shards, expected %d", len(checkpoint.Shards), source.ShardCount))
 	}
+	checkpoint.Source = source
 	return checkpoint, nil
 }
 
 // PutCheckpoint sets checkpoint.ID.
 func (r *Repository) PutCheckpoint(ctx context.Context, checkpoint *Checkpoint) error {
-	checkpoint.ID = rand.Text()
+	checkpoint.ID, checkpoint.FormatVersion, checkpoint.RepositoryID = rand.Text(), formatVersion, r.id
 	return r.putJSON(ctx, checkpointKey, checkpoint)
 }
 
@@ -147,14 +182,4 @@ func (r *Repository) ReadSealKeys(ctx context.Context) (keys jose.JSONWebKeySet,
 		}
 	}
 	return keys, damage
-}
-
-// CountUnscannedShards returns the number of shards of which the repository may lack any envelope.
-func (c *Checkpoint) CountUnscannedShards() (count int) {
-	for _, shard := range c.Shards {
-		if len(shard.Cursor) == 0 && c.CompleteTime.IsZero() {
-			count++
-		}
-	}
-	return count
 }

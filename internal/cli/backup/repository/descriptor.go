@@ -1,0 +1,116 @@
+package repository
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"serafin.example/store/internal/archive/objectstore"
+)
+
+const (
+	// DescriptorKey names the object that makes a location a repository.
+	DescriptorKey = "repository.json"
+	formatName    = "serafin-backup"
+	// formatVersion 2 has inventory lines that add to earlier ones, which a program of version 1 would misread.
+	minFormatVersion, formatVersion = 1, 2
+	maxDescriptorSize               = 4 << 10
+)
+
+// descriptor is the only object with content that is not encrypted.
+type descriptor struct {
+	Format  string `json:"format"`
+	Version int    `json:"version"`
+	ID      string `json:"repository_id"`
+	KeyID   string `json:"key_id"`
+}
+
+// Create makes a repository in an empty store.
+func Create(ctx context.Context, store objectstore.Store, key *Key) error {
+	for object, err := range store.List(ctx, "", "") {
+		if err != nil {
+			return wrapStoreError(err)
+		}
+		return fmt.Errorf("the location is not empty: it has the object %.200q", object.Key)
+	}
+	return (&Repository{store: store, key: key, id: rand.Text()}).putDescriptor(ctx)
+}
+
+func (r *Repository) putDescriptor(ctx context.Context) error {
+	encoded, err := json.Marshal(descriptor{Format: formatName, Version: formatVersion, ID: r.id, KeyID: r.key.getID()})
+	if err != nil {
+		return err
+	}
+	return wrapStoreError(r.store.Put(ctx, DescriptorKey, int64(len(encoded)), bytes.NewReader(encoded)))
+}
+
+func (r *Repository) readDescriptor(ctx context.Context) (found descriptor, _ error) {
+	body, err := r.store.Get(ctx, DescriptorKey, 0, objectstore.ToEnd)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return found, fmt.Errorf("the location has no %s, so it is not a backup repository; mount its volume, or create one with `serafin backup init`", DescriptorKey)
+	} else if err != nil {
+		return found, wrapStoreError(err)
+	}
+	defer body.Close()
+	encoded, err := io.ReadAll(io.LimitReader(body, maxDescriptorSize))
+	switch {
+	case err != nil:
+		return found, wrapStoreError(err)
+	case json.Unmarshal(encoded, &found) != nil || found.Format != formatName || found.ID == "":
+		return found, fmt.Errorf("%s does not describe a backup repository", DescriptorKey)
+	case found.Version < minFormatVersion || found.Version > formatVersion:
+		return found, fmt.Errorf("the repository has format version %d; this program reads versions %d to %d", found.Version, minFormatVersion, formatVersion)
+	case found.KeyID != r.key.getID():
+		return found, errors.New("wrong key: the repository was created with another key file")
+	case r.id != "" && found.ID != r.id:
+		return found, fmt.Errorf("the repository has id %.80q, expected %q", found.ID, r.id)
+	}
+	return found, nil
+}
+
+// readIDFromCheckpoint returns "" unless the checkpoint proves that the location is a repository of this key and of a known format.
+func (r *Repository) readIDFromCheckpoint(ctx context.Context) string {
+	var checkpoint Checkpoint
+	if r.readJSON(ctx, checkpointKey, &checkpoint) != nil || checkpoint.FormatVersion > formatVersion {
+		return ""
+	}
+	return cmp.Or(checkpoint.RepositoryID, r.id, r.key.getID())
+}
+
+// Open fails unless store holds a repository that was created with key. It leaves a damaged descriptor to CheckDescriptor.
+func Open(ctx context.Context, store objectstore.Store, key *Key) (*Repository, error) {
+	r := &Repository{store: store, key: key}
+	found, err := r.readDescriptor(ctx)
+	if err == nil {
+		r.id = found.ID
+	} else if !errors.Is(err, ErrStore) {
+		r.id = r.readIDFromCheckpoint(ctx)
+	}
+	if r.id == "" {
+		return nil, err
+	}
+	return r, nil
+}
+
+// CheckDescriptor fails unless the location still holds the repository that Open has found. The error wraps ErrDamaged only if
+// that repository is there, and RepairDescriptor then ends it.
+func (r *Repository) CheckDescriptor(ctx context.Context) error {
+	_, err := r.readDescriptor(ctx)
+	if err != nil && !errors.Is(err, ErrStore) && r.readIDFromCheckpoint(ctx) == r.id {
+		return newDamageError(DescriptorKey, err)
+	}
+	return err
+}
+
+// RepairDescriptor is CheckDescriptor, except that it replaces a damaged descriptor.
+func (r *Repository) RepairDescriptor(ctx context.Context) error {
+	if err := r.CheckDescriptor(ctx); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return r.putDescriptor(ctx)
+}
