@@ -71,7 +71,7 @@ func newS3Client(credentialsFile string) (*minio.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.Proxy = nil
+	transport.Proxy, transport.DialContext = nil, addProgressTimeout(transport.DialContext)
 	transport.MaxIdleConnsPerHost = maxIdleConnectionCount
 	if caFile := credentials.CAFile; caFile != "" {
 		if !filepath.IsAbs(caFile) {

@@ -119,8 +119,8 @@ func (s Session) runPass(ctx context.Context, options *RunOptions, sharing *shar
 }
 
 func (r *run) suggestRepair(err error) error {
-	if r.options.IsRepair {
-		return err
+	if r.options.IsRepair && errors.Is(err, repository.ErrDamaged) {
+		return fmt.Errorf("%w; if that lasts, delete the object and repeat --repair", err)
 	}
 	return suggestRepair(err)
 }

@@ -50,17 +50,16 @@ func (r *Repository) putDescriptor(ctx context.Context) error {
 }
 
 func (r *Repository) readDescriptor(ctx context.Context) (found descriptor, _ error) {
-	body, err := r.store.Get(ctx, DescriptorKey, 0, objectstore.ToEnd)
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return found, fmt.Errorf("the location has no %s, so it is not a backup repository; mount its volume, or create one with `serafin backup init`", DescriptorKey)
-	} else if err != nil {
-		return found, wrapStoreError(err)
-	}
-	defer body.Close()
-	encoded, err := io.ReadAll(io.LimitReader(body, maxDescriptorSize))
+	var encoded []byte
+	err := r.readRawObject(ctx, DescriptorKey, func(content io.Reader) (err error) {
+		encoded, err = io.ReadAll(io.LimitReader(content, maxDescriptorSize))
+		return err
+	})
 	switch {
+	case IsMissingObject(err):
+		return found, fmt.Errorf("the location has no %s, so it is not a backup repository; mount its volume, or create one with `serafin backup init`", DescriptorKey)
 	case err != nil:
-		return found, wrapStoreError(err)
+		return found, err
 	case json.Unmarshal(encoded, &found) != nil || found.Format != formatName || found.ID == "":
 		return found, fmt.Errorf("%s does not describe a backup repository", DescriptorKey)
 	case found.Version < minFormatVersion || found.Version > formatVersion:
@@ -101,7 +100,7 @@ func Open(ctx context.Context, store objectstore.Store, key *Key) (*Repository, 
 // that repository is there, and RepairDescriptor then ends it.
 func (r *Repository) CheckDescriptor(ctx context.Context) error {
 	_, err := r.readDescriptor(ctx)
-	if err != nil && !errors.Is(err, ErrStore) && r.readIDFromCheckpoint(ctx) == r.id {
+	if err != nil && !errors.Is(err, ErrStore) && !errors.Is(err, ErrDamaged) && r.readIDFromCheckpoint(ctx) == r.id {
 		return newDamageError(DescriptorKey, err)
 	}
 	return err

@@ -264,7 +264,7 @@ func (r *Repository) VerifyMarks(ctx context.Context, entry Entry) (err error) {
 func (r *Repository) DeleteDamagedMarks(ctx context.Context, entry *Entry) error {
 	for _, name := range entry.listMarks() {
 		err := r.verifyName(ctx, entry.getPrefix()+name)
-		if err != nil && IgnoreDamage(err) == nil {
+		if isProvenDamage(err) {
 			err = r.eraseEntryObjects(ctx, entry, name)
 		}
 		if err != nil {

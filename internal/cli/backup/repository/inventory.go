@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -342,10 +341,6 @@ func (i *Inventory) VerifyReferenceSegments(ctx context.Context) error {
 	loaded.releaseStorage()
 	return err
 }
-
-var validObjectKey = regexp.MustCompile(`^(repository\.json|source|checkpoint|unfinished-run|concurrent-runs|(locks|seal-keys|inventory/\w+)/[\w-]+|` +
-	`envelopes/\d+/[0-9a-f]{66}/(tombstone|pruned|\d+(-[0-9a-f]{64}){2}(\.open)?(\.superseded)?)|policies/[0-9a-f]{66}/\d+-\w+|` +
-	`roots/[0-9a-f]{2}/[0-9a-f]+/(content|references/[0-9a-f]{66}))$`)
 
 // ReportForeignObjects reports each object with a name that no command writes or reads.
 func (i *Inventory) ReportForeignObjects(ctx context.Context) error {

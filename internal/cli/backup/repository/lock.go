@@ -54,7 +54,7 @@ func (r *Repository) deleteEndedLocks(ctx context.Context) error {
 }
 
 func (l *Lock) isOnlyLock(ctx context.Context, prefix string) (bool, error) {
-	for objectKey, err := range l.repository.listKeys(ctx, prefix, "") {
+	for objectKey, err := range l.repository.listValidKeys(ctx, prefix) {
 		if objectKey != l.objectKey {
 			return false, err
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -74,13 +75,15 @@ func (r *Repository) readPolicyObjects(ctx context.Context, subject ids.Envelope
 			policy = custody.Join(policy, stored)
 			return nil
 		})
-		switch {
-		case IsMissingObject(err) && ctx.Err() == nil:
-			return r.readPolicyObjects(ctx, subject) // A run has replaced the object since the listing.
-		case errors.Is(err, ErrDamaged):
-			damage = err
-		case err != nil:
+		if IgnoreDamage(err) != nil {
 			return nil, entry, err
+		}
+		if damage = errors.Join(damage, err); IsMissingObject(err) {
+			if relisted, err := r.readPolicyEntry(ctx, subject); err != nil {
+				return nil, entry, err
+			} else if !slices.Contains(relisted.objectNames, name) {
+				return r.readPolicyObjects(ctx, subject) // A run has replaced the object since the listing.
+			}
 		}
 	}
 	return policy, entry, damage
@@ -95,7 +98,7 @@ func (r *Repository) ReadPolicy(ctx context.Context, subject ids.EnvelopeKey) (*
 // UpdatePolicy stores the result of update, and returns the resulting objects. Damaged objects are an error unless replacesDamage is set.
 func (r *Repository) UpdatePolicy(ctx context.Context, subject ids.EnvelopeKey, update func(stored *custody.Policy) *custody.Policy, replacesDamage bool) (_ PolicyEntry, isChanged bool, _ error) {
 	stored, previous, err := r.readPolicyObjects(ctx, subject)
-	if err != nil && (!replacesDamage || !errors.Is(err, ErrDamaged)) {
+	if err != nil && (!replacesDamage || !isProvenDamage(err)) {
 		return previous, false, err
 	}
 	updated := update(stored)

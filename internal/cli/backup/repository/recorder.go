@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -149,7 +148,7 @@ func (w *Recorder) appendSegments(ctx context.Context, checkpoint *Checkpoint, p
 // DropDamagedSegments also replaces a damaged checkpoint. The run must then compare every shard.
 func (w *Recorder) DropDamagedSegments(ctx context.Context) error {
 	checkpoint, err := w.repository.ReadCheckpoint(ctx, w.source)
-	if errors.Is(err, ErrDamaged) {
+	if isProvenDamage(err) {
 		return w.repository.PutCheckpoint(ctx, NewCheckpoint(w.source))
 	} else if err != nil {
 		return err
@@ -157,7 +156,7 @@ func (w *Recorder) DropDamagedSegments(ctx context.Context) error {
 	for section, segments := range checkpoint.Inventory {
 		checkpoint.Inventory[section] = slices.DeleteFunc(segments, func(segment Segment) bool {
 			readErr := w.repository.copySegment(ctx, segment, io.Discard)
-			if errors.Is(readErr, ErrDamaged) {
+			if isProvenDamage(readErr) {
 				return true
 			}
 			err = cmp.Or(err, readErr)
@@ -176,7 +175,7 @@ func (w *Recorder) DropDamagedSegments(ctx context.Context) error {
 func (w *Recorder) FinishRun(ctx context.Context, lock *Lock, hasVisitedAllChanges, hasComparedAll bool) error {
 	var segmentKeys []string
 	if w.hasGarbage {
-		for objectKey, err := range w.repository.listKeys(ctx, segmentsPrefix, "") {
+		for objectKey, err := range w.repository.listValidKeys(ctx, segmentsPrefix) {
 			if err != nil {
 				return err
 			}

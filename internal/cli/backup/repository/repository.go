@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,7 @@ import (
 	"serafin.example/store/internal/archive/objectstore"
 )
 
-// ErrDamaged is wrapped by the error for an object that is missing, or has other bytes than were written.
+// ErrDamaged is wrapped by the error for an object that is missing or unreadable, or has other bytes than were written.
 var ErrDamaged = errors.New("the repository is damaged")
 
 // ErrStore is wrapped by a failure of the object store, which says nothing about the object.
@@ -79,42 +80,15 @@ func (r *Repository) putBytes(ctx context.Context, objectKey string, content []b
 	return r.putNamedObject(ctx, objectKey, int64(len(content)), bytes.NewReader(content))
 }
 
-// storeReader tells a failure of the store from damage that a later stage finds.
-type storeReader struct {
-	source    io.Reader
-	byteCount *atomic.Int64
-	failure   error
-}
-
-func (s *storeReader) Read(buffer []byte) (int, error) {
-	length, err := s.source.Read(buffer)
-	if s.byteCount.Add(int64(length)); err != nil && !errors.Is(err, io.EOF) {
-		s.failure = err
-	}
-	return length, err
-}
-
-// readObject passes the plaintext to decode, whose error counts as damage. That of a missing object also wraps objectstore.ErrNotFound.
+// readObject is readRawObject for the plaintext.
 func (r *Repository) readObject(ctx context.Context, objectKey string, decode func(io.Reader) error) error {
-	body, err := r.store.Get(ctx, objectKey, 0, objectstore.ToEnd)
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return newDamageError(objectKey, objectstore.ErrNotFound)
-	} else if err != nil {
-		return wrapStoreError(err)
-	}
-	defer body.Close()
-	ciphertext := &storeReader{source: body, byteCount: &r.transferredBytes}
-	plaintext, err := age.Decrypt(ciphertext, r.key.identity)
-	if err == nil {
-		err = decode(plaintext)
-	}
-	switch {
-	case ciphertext.failure != nil:
-		return wrapStoreError(ciphertext.failure)
-	case err == nil || errors.Is(err, errSpool):
-		return err
-	}
-	return newDamageError(objectKey, err)
+	return r.readRawObject(ctx, objectKey, func(ciphertext io.Reader) error {
+		plaintext, err := age.Decrypt(ciphertext, r.key.identity)
+		if err != nil {
+			return err
+		}
+		return decode(plaintext)
+	})
 }
 
 func (r *Repository) readNamedObject(ctx context.Context, objectKey string, decode func(io.Reader) error) error {
@@ -137,6 +111,21 @@ func (r *Repository) readBytes(ctx context.Context, objectKey string, decode fun
 		}
 		return decode(encoded)
 	})
+}
+
+var validObjectKey = regexp.MustCompile(`^(repository\.json|source|checkpoint|unfinished-run|concurrent-runs|locks/(shared|exclusive)-\w+|seal-keys/[0-9a-f]{64}|inventory/\w+/\w{26,}|` +
+	`envelopes/\d+/[0-9a-f]{66}/(tombstone|pruned|\d+(-[0-9a-f]{64}){2}(\.open)?(\.superseded)?)|policies/[0-9a-f]{66}/\d+-\w+|` +
+	`roots/[0-9a-f]{2}/[0-9a-f]+/(content|references/[0-9a-f]{66}))$`)
+
+// listValidKeys is listKeys without the names that no command writes.
+func (r *Repository) listValidKeys(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for objectKey, err := range r.listKeys(ctx, prefix, "") {
+			if (err != nil || validObjectKey.MatchString(objectKey)) && !yield(objectKey, err) {
+				return
+			}
+		}
+	}
 }
 
 // listKeys ends after an error.

@@ -167,7 +167,7 @@ func (c *Checkpoint) CheckSealKeys(keys jose.JSONWebKeySet) error {
 
 // ReadSealKeys returns the intact keys, also with an error that wraps ErrDamaged.
 func (r *Repository) ReadSealKeys(ctx context.Context) (keys jose.JSONWebKeySet, damage error) {
-	for objectKey, err := range r.listKeys(ctx, sealKeysPrefix, "") {
+	for objectKey, err := range r.listValidKeys(ctx, sealKeysPrefix) {
 		var key jose.JSONWebKey
 		if err == nil {
 			err = r.readJSON(ctx, objectKey, &key)
