@@ -26,6 +26,7 @@ A policy is copied as a scan finds it, because no takeover voids a change of one
 
 A purge that is in flight when a site fails blocks its envelope, so no run is complete until that site returns. Each run still stores all other envelopes, but waits for `--retry-timeout`.
 The test of two failovers expected a complete run during the outage, and failed in 2 of about 450 repeats. It now excuses exactly the envelopes with an unanswered purge in its history.
+Its strict version is `TestBackupIsCompleteDuringEachOutage`, which may fail for K34 alone. `TestBackupIsCompleteAfterOutageInterruptsPurge` shows K34 in every run.
 
 ## Other decisions
 
@@ -53,7 +54,7 @@ The inventory needs no recovery after a crash. A run records each envelope that 
 The next run starts from the same cursor, and so records what the killed one wrote. Each checkpoint is consistent by itself, so concurrent runs may overwrite each other's.
 Only the deletion of merged segments needs exclusion: a run does it when it holds the only lock.
 
-A bundle may be missing only if another contains its last step and a run is unfinished, or beside the mark `pruned`. That mark spares `prune` any write to the inventory.
+A bundle may be missing only if another contains its last step, or beside the mark `pruned`. That mark spares `prune` any write to the inventory.
 Policy names have a generation instead of a hash, because the inventory would keep the hash of a hold's name after its erasure.
 
 Writing the tests found two more faults of the kind. An empty object could stand for any mark, so each object now starts with its name. And `prune` deleted a needed shared file
@@ -61,7 +62,7 @@ whose reference objects were lost, so it also reads the references from the inve
 
 Killing a run with SIGKILL showed a third: its unfinished upload is in no listing, so `prune` left that part of a purged envelope. It now erases by prefix.
 
-One gap remains: an incremental run does not read the inventory. If a former branch of an envelope is deleted, and the envelope changes before any `verify`, the new record omits that branch.
+In release 0.3 each line replaced the earlier ones, which both [invented](bugs/overlapping-runs-damage-inventory.md) and [hid](bugs/deleted-former-branch-unreported.md) damage. The lines of envelopes now add to each other.
 
 ## Speed
 

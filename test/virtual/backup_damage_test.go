@@ -229,10 +229,13 @@ func TestDeletedFormerBranchIsReportedAfterItsEnvelopeChanges(t *testing.T) {
 			}
 			s.WaitForRecovery()
 		}
+		var notes strings.Builder
+		session := f.newSession(s.Cluster)
+		session.Notes = io.MultiWriter(session.Notes, &notes)
 		viewAndBackUp := func(options backup.RunOptions) error {
 			_, err := api.ApplyAction(ctx, diverged.id, client.ActionRequest{Type: client.StepView, PartyID: "p1"})
 			require.NoError(t, err)
-			_, err = f.newSession(s.Cluster).RunBackup(ctx, options)
+			_, err = session.RunBackup(ctx, options)
 			return err
 		}
 		restartCluster("snapshot")
@@ -240,13 +243,16 @@ func TestDeletedFormerBranchIsReportedAfterItsEnvelopeChanges(t *testing.T) {
 		f.runBackup(s.Cluster)
 		formerKey := f.findEnvelopeObjectKeys(diverged.id)[0]
 		restartCluster("restore")
-		require.ErrorContains(t, viewAndBackUp(backup.RunOptions{}), "another branch")
+		require.ErrorContains(t, viewAndBackUp(backup.RunOptions{}), "vanished")
+		require.Contains(t, f.findEnvelopeObjectKeys(diverged.id), formerKey+".superseded")
 		f.deleteObjects(formerKey)
 		require.NoError(t, viewAndBackUp(backup.RunOptions{}))
 		require.ErrorContains(t, f.verifyRepository(), formerKey)
-		require.ErrorContains(t, viewAndBackUp(backup.RunOptions{IsFull: true}), "the cluster cannot replace it")
+		require.Error(t, viewAndBackUp(backup.RunOptions{IsFull: true}))
+		require.Contains(t, notes.String(), "it is missing; the cluster cannot replace it")
 		require.ErrorContains(t, f.verifyRepository(), formerKey)
-		require.ErrorContains(t, viewAndBackUp(backup.RunOptions{IsRepair: true}), "not reported again")
+		require.Error(t, viewAndBackUp(backup.RunOptions{IsRepair: true}))
+		require.Contains(t, notes.String(), "not reported again")
 		require.NoError(t, f.verifyRepository())
 	}, withOneShard)
 }
