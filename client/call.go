@@ -39,7 +39,7 @@ type call struct {
 	body                requestBody
 	// identity, unless empty, tells repeats of a write from other writes in place of idempotencyKey.
 	identity string
-	// holdsRevision, unless empty, is the condition of a release.
+	// holdsRevision, unless empty, is the condition of a change of a hold.
 	holdsRevision string
 	// fileHash, unless nil, is that of the largest file that the call moves.
 	fileHash *Hash

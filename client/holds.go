@@ -41,18 +41,19 @@ func (c *Client) readHolds(ctx context.Context, envelopeID string) (names []stri
 }
 
 // PlaceHold returns once no purge of the envelope can take effect, until every hold is released.
+// No delayed attempt places it again after a release. If it is released during the call, the error may have CodeVersionConflict.
 // The error is a *WriteError if an attempt may have taken effect, or still may.
 func (c *Client) PlaceHold(ctx context.Context, envelopeID, name string) error {
-	path, err := getHoldPath(envelopeID, name)
-	if err != nil {
-		return err
-	}
-	return c.sendUnkeyedWrite(ctx, &call{method: http.MethodPut, path: path})
+	return c.changeHold(ctx, http.MethodPut, envelopeID, name)
 }
 
 // ReleaseHold ends a legal hold, and succeeds if there is none with that name. No delayed attempt ends a hold that is placed
 // after the call. If one is placed during the call, the error may have CodeVersionConflict. Other errors are as for PlaceHold.
 func (c *Client) ReleaseHold(ctx context.Context, envelopeID, name string) error {
+	return c.changeHold(ctx, http.MethodDelete, envelopeID, name)
+}
+
+func (c *Client) changeHold(ctx context.Context, method, envelopeID, name string) error {
 	path, err := getHoldPath(envelopeID, name)
 	if err != nil {
 		return err
@@ -61,7 +62,7 @@ func (c *Client) ReleaseHold(ctx context.Context, envelopeID, name string) error
 	if err != nil {
 		return err
 	}
-	return c.sendUnkeyedWrite(ctx, &call{method: http.MethodDelete, path: path, holdsRevision: revision})
+	return c.sendUnkeyedWrite(ctx, &call{method: method, path: path, holdsRevision: revision})
 }
 
 // sendUnkeyedWrite returns a *WriteError only if the outcome is unknown.

@@ -12,6 +12,7 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/backup"
+	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -161,5 +162,39 @@ func TestRestoreOfPurgedEnvelopeOmitsItsReleasedHold(t *testing.T) {
 		names, err := target.NewClient().ListHolds(ctx, id)
 		require.NoError(t, err)
 		require.Empty(t, names)
+	}, withOneShard)
+}
+
+// placementRecorder keeps the latest PUT that passes it.
+type placementRecorder struct {
+	http.RoundTripper
+	request *http.Request
+}
+
+func (r *placementRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodPut {
+		r.request = request
+	}
+	return r.RoundTripper.RoundTrip(request)
+}
+
+func TestLateDuplicateOfPlacementKeepsHoldReleased(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		ctx, id := t.Context(), createCompletedEnvelope(s, "a")
+		options, err := clusterclient.NewOptions(s.File)
+		require.NoError(t, err)
+		recorder := &placementRecorder{RoundTripper: options.Transport}
+		options.Token, options.Transport = s.File.Tokens[testcluster.Tenant], recorder
+		api, err := client.New(options)
+		require.NoError(t, err)
+		require.NoError(t, api.PlaceHold(ctx, id, "case"))
+		require.NoError(t, api.ReleaseHold(ctx, id, "case"))
+		duplicate := recorder.request.Clone(ctx)
+		duplicate.Close = true
+		response, err := recorder.RoundTripper.RoundTrip(duplicate)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusConflict, response.StatusCode)
+		s.WaitForSuccess("b", s.NewPurge(id))
 	}, withOneShard)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -84,8 +83,5 @@ func describeRestriction(subject ids.EnvelopeKey, policy *custody.Policy, r *cus
 	} else if subject.GetID() == (ids.EnvelopeID{}) {
 		owner = fmt.Sprintf("tenant %x", subject.GetTenant())
 	}
-	if r.HoldName == "" {
-		return fmt.Sprintf("retention period %s of %s", time.Duration(r.RetentionMicroseconds)*time.Microsecond, owner)
-	}
-	return fmt.Sprintf("hold %q of %s", r.HoldName, owner)
+	return r.Describe() + " of " + owner
 }

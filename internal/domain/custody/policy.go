@@ -164,14 +164,17 @@ func (p *Policy) NewPlacement(name string, nowUnixMicro int64) *Policy {
 }
 
 // PlaceHold returns the change that places a hold. It renews an active one, so that no release in flight ends it.
-// The change is empty if p has placement already. placement is nil below cluster version 6.
-func (p *Policy) PlaceHold(name string, placement *Placement, nowUnixMicro int64) (*Policy, *problem.Error) {
+// The change is empty if p has placement already, or any placement of name that followed the read with seenRevision,
+// because that may be another attempt of the same call. placement is nil below cluster version 6.
+func (p *Policy) PlaceHold(name string, placement *Placement, seenRevision, nowUnixMicro int64) (*Policy, *problem.Error) {
 	change := p.NewPlacement(name, nowUnixMicro)
-	switch {
+	switch hold := p.FindHold(name); {
 	case placement == nil:
 		return change, p.CheckHoldCount(name)
-	case p.FindHold(name).findPlacement(placement.WriterId).GetPlacedSequence() >= placement.PlacedSequence:
+	case hold.findPlacement(placement.WriterId).GetPlacedSequence() >= placement.PlacedSequence:
 		return &Policy{}, nil
+	case hold.GetPlacedRevision() > seenRevision:
+		return &Policy{}, hold.checkPlacement(seenRevision)
 	}
 	change.Restrictions[0].Placements = []*Placement{placement}
 	return change, cmp.Or(p.CheckHoldCount(name), p.checkSize())

@@ -2,12 +2,16 @@ package custody
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"serafin.example/store/internal/base/problem"
 )
 
 // legacyWriterID stands for all placements from before cluster version 6. Their sequence number is their revision.
@@ -47,6 +51,22 @@ func (r *Restriction) NewRelease() *Restriction {
 		placement.ReleasedSequence = placement.PlacedSequence
 	}
 	return release
+}
+
+// checkPlacement returns nil unless r was placed after the read with seenRevision, and then released. r may be nil.
+func (r *Restriction) checkPlacement(seenRevision int64) *problem.Error {
+	if r.GetPlacedRevision() <= seenRevision || r.IsActive() {
+		return nil
+	}
+	return problem.Errorf(problem.VersionConflict, "%s was placed and released after revision %d, on which this placement is based", r.Describe(), seenRevision)
+}
+
+// Describe returns the kind of r, and its name or period.
+func (r *Restriction) Describe() string {
+	if r.HoldName == "" {
+		return fmt.Sprint("retention period ", time.Duration(r.RetentionMicroseconds)*time.Microsecond)
+	}
+	return fmt.Sprintf("hold %q", r.HoldName)
 }
 
 func (r *Restriction) isValid() bool {

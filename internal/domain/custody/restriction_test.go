@@ -16,7 +16,7 @@ import (
 
 func placeHold(t *testing.T, current *Policy, placement *Placement, nowUnixMicro int64) *Policy {
 	t.Helper()
-	change, failure := current.PlaceHold("case", placement, nowUnixMicro)
+	change, failure := current.PlaceHold("case", placement, math.MaxInt64, nowUnixMicro)
 	require.Nil(t, failure)
 	return Join(current, change)
 }
@@ -46,7 +46,7 @@ func TestFullPolicyRefusesOnlyPlacements(t *testing.T) {
 		full.Restrictions = append(full.Restrictions, &Restriction{HoldName: name, PlacedRevision: 1, ReleasedRevision: 1})
 	}
 	placement := NewPlacementSource().NewPlacement()
-	_, failure := full.PlaceHold("new", placement, 2)
+	_, failure := full.PlaceHold("new", placement, math.MaxInt64, 2)
 	require.Equal(t, problem.TooLarge, failure.Code)
 	_, failure = TenantUpdate{Holds: []string{"new"}}.ApplyTo(full, placement, 2)
 	require.Equal(t, problem.TooLarge, failure.Code)
@@ -127,4 +127,18 @@ func TestLegacyHoldOfOtherClusterOutlastsUnrelatedRelease(t *testing.T) {
 	unrelated, related := releaseHold(placeHold(t, nil, nil, 20)), releaseHold(restored)
 	require.Equal(t, []string{"case"}, Join(unrelated, restored, restored.ReassignOutrankedPlacements(unrelated, 7)).ListHolds())
 	require.Empty(t, Join(related, restored, restored.ReassignOutrankedPlacements(related, 7)).ListHolds())
+}
+
+func TestLateAttemptOfPlacementChangesNothing(t *testing.T) {
+	held := placeHold(t, nil, NewPlacementSource().NewPlacement(), 10)
+	change, failure := held.PlaceHold("case", NewPlacementSource().NewPlacement(), 0, 20)
+	require.True(t, failure == nil && held.Includes(change))
+	released := releaseHold(held)
+	_, failure = released.PlaceHold("case", NewPlacementSource().NewPlacement(), 0, 20)
+	require.Equal(t, problem.VersionConflict, failure.Code)
+	_, failure = TenantUpdate{Holds: []string{"case"}}.ApplyTo(released, NewPlacementSource().NewPlacement(), 20)
+	require.Equal(t, problem.VersionConflict, failure.Code)
+	change, failure = released.PlaceHold("case", NewPlacementSource().NewPlacement(), released.GetRevision(), 20)
+	require.Nil(t, failure)
+	require.Equal(t, []string{"case"}, Join(released, change).ListHolds())
 }

@@ -15,7 +15,8 @@ type TenantUpdate struct {
 	Holds, ReleasedHolds []string
 	// AllowsShorterRetention confirms a Retention below the current one.
 	AllowsShorterRetention bool
-	// SeenRevision is the revision that the operator has read. The update ends no hold or longer retention that was placed later.
+	// SeenRevision is the revision that the operator has read. The update ends no hold or longer retention that was placed later,
+	// and repeats none that was placed later and then released.
 	SeenRevision int64
 }
 
@@ -70,6 +71,11 @@ func (u TenantUpdate) ApplyTo(current *Policy, placement *Placement, nowUnixMicr
 			return nil, failure
 		}
 		change.Restrictions = append(change.Restrictions, restrictions...)
+	}
+	for _, r := range change.OmitReleases().Restrictions {
+		if failure := current.findRestriction(r).checkPlacement(u.SeenRevision); failure != nil {
+			return nil, failure
+		}
 	}
 	return Join(current, change), nil
 }

@@ -133,7 +133,9 @@ type CustodyRequest struct {
 	HoldName string                 `protobuf:"bytes,2,opt,name=hold_name,json=holdName,proto3" json:"hold_name,omitempty"`
 	Change   *custody.Policy        `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
 	// Identifies the placement of hold_name, so that a repeat changes nothing. It is absent below cluster version 6.
-	Placement     *custody.Placement `protobuf:"bytes,4,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement *custody.Placement `protobuf:"bytes,4,opt,name=placement,proto3" json:"placement,omitempty"`
+	// The revision that the client of the placement has read, if it names one.
+	SeenRevision  *int64 `protobuf:"varint,5,opt,name=seen_revision,json=seenRevision,proto3,oneof" json:"seen_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +196,13 @@ func (x *CustodyRequest) GetPlacement() *custody.Placement {
 		return x.Placement
 	}
 	return nil
+}
+
+func (x *CustodyRequest) GetSeenRevision() int64 {
+	if x != nil && x.SeenRevision != nil {
+		return *x.SeenRevision
+	}
+	return 0
 }
 
 // TenantQuery reads the leader's state, tentative entries included.
@@ -390,12 +399,14 @@ const file_internal_records_shard_custody_proto_rawDesc = "" +
 	"\n" +
 	"CustodyRow\x122\n" +
 	"\x06policy\x18\x01 \x01(\v2\x1a.serafin.custody.v1.PolicyR\x06policy\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\xd7\x01\n" +
+	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\x93\x02\n" +
 	"\x0eCustodyRequest\x127\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1f.serafin.shard.v1.CustodyActionR\x06action\x12\x1b\n" +
 	"\thold_name\x18\x02 \x01(\tR\bholdName\x122\n" +
 	"\x06change\x18\x03 \x01(\v2\x1a.serafin.custody.v1.PolicyR\x06change\x12;\n" +
-	"\tplacement\x18\x04 \x01(\v2\x1d.serafin.custody.v1.PlacementR\tplacement\"_\n" +
+	"\tplacement\x18\x04 \x01(\v2\x1d.serafin.custody.v1.PlacementR\tplacement\x12(\n" +
+	"\rseen_revision\x18\x05 \x01(\x03H\x00R\fseenRevision\x88\x01\x01B\x10\n" +
+	"\x0e_seen_revision\"_\n" +
 	"\vTenantQuery\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x17\n" +
 	"\ais_page\x18\x02 \x01(\bR\x06isPage\x12\x1f\n" +
@@ -460,6 +471,7 @@ func file_internal_records_shard_custody_proto_init() {
 	if File_internal_records_shard_custody_proto != nil {
 		return
 	}
+	file_internal_records_shard_custody_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math"
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/problem"
@@ -29,6 +30,11 @@ func (r *CustodyRequest) isValid() bool {
 	default:
 		return false
 	}
+}
+
+// placeHold returns the change that a request with CUSTODY_ACTION_PLACE_HOLD makes to policy.
+func (r *CustodyRequest) placeHold(policy *custody.Policy, timeUnixMicro int64) (*custody.Policy, *problem.Error) {
+	return policy.PlaceHold(r.HoldName, r.Placement, *cmp.Or(r.SeenRevision, new(int64(math.MaxInt64))), timeUnixMicro)
 }
 
 // getCustodyChange returns nil unless the operation changes a policy.
@@ -101,7 +107,7 @@ func (e *operationEvaluator) rejectUnconfirmableChange(o *operation) {
 func (e *operationEvaluator) queueCustodyChange(o *operation) {
 	var rejection *problem.Error
 	if o.Custody.Action == CustodyAction_CUSTODY_ACTION_PLACE_HOLD {
-		_, rejection = e.machine.readCustodyRow(o.key).Policy.PlaceHold(o.Custody.HoldName, o.Custody.Placement, 0)
+		_, rejection = o.Custody.placeHold(e.machine.readCustodyRow(o.key).Policy, 0)
 	}
 	switch {
 	case e.peer.isAbsent:

@@ -170,7 +170,7 @@ func (m *machine) appendCustodyRequest(subject ids.EnvelopeKey, request *Custody
 	change := request.Change
 	if request.Action == CustodyAction_CUSTODY_ACTION_PLACE_HOLD {
 		var rejection *problem.Error
-		if change, rejection = m.readCustodyRow(subject).Policy.PlaceHold(request.HoldName, request.Placement, timeUnixMicro); rejection != nil {
+		if change, rejection = request.placeHold(m.readCustodyRow(subject).Policy, timeUnixMicro); rejection != nil {
 			return false
 		}
 	}

@@ -22,6 +22,11 @@ func (c *call) refuseAbandonedCreate(request *envelope.Request) error {
 	if request.IdempotencyKey == "" {
 		return nil
 	}
+	return c.refuseAbandonedRequest()
+}
+
+// refuseAbandonedRequest returns an error if the client has disconnected while the request waited.
+func (c *call) refuseAbandonedRequest() error {
 	client, length := c.exchange.GetClientState(), c.request.ContentLength
 	// The close alert of TLS also counts as an arrival.
 	mayHaveWaited := c.TLSConfig != nil || length == httpserver.UnknownLength || length > maxQueuedBodyLength ||

@@ -55,7 +55,7 @@ func (s *fakeStore) runLocked(ctx context.Context, operation func() error) error
 	return operation()
 }
 
-func (s *fakeStore) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string) error {
+func (s *fakeStore) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string, _ int64) error {
 	return s.runLocked(ctx, func() error {
 		target := s.envelopes[key]
 		target.policy = custody.Join(target.policy, target.policy.NewPlacement(name, 0))

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"math"
 	"net/http"
 	"strconv"
@@ -11,7 +12,7 @@ import (
 	"serafin.example/store/internal/domain/custody"
 )
 
-// holdsRevisionHeaderName is a header of the response to a list of holds, and the optional condition of a release.
+// holdsRevisionHeaderName is a header of the response to a list of holds, and the optional condition of a change.
 const holdsRevisionHeaderName = "Serafin-Holds-Revision"
 
 var holdPolicies = Policies{
@@ -50,23 +51,17 @@ func (c *call) listHolds() error {
 	return c.writeValue(map[string][]string{"holds": holds.Names})
 }
 
-func (c *call) placeHold() error {
-	return c.changeHold(func(key ids.EnvelopeKey, name string) error { return c.Store.PlaceHold(c.ctx, key, name) })
-}
+func (c *call) placeHold() error { return c.changeHold(c.Store.PlaceHold) }
 
-func (c *call) releaseHold() (err error) {
+func (c *call) releaseHold() error { return c.changeHold(c.Store.ReleaseHold) }
+
+func (c *call) changeHold(change func(ctx context.Context, key ids.EnvelopeKey, name string, seenRevision int64) error) (err error) {
 	seenRevision := uint64(math.MaxInt64)
 	if value := c.exchange.GetHeader(holdsRevisionHeaderName); c.exchange.CountHeaders(holdsRevisionHeaderName) > 0 {
 		if seenRevision, err = strconv.ParseUint(string(value), 10, 63); err != nil {
 			return problem.Errorf(problem.InvalidRequest, "header %s is %.80q; expected its value from a list of the holds", holdsRevisionHeaderName, value)
 		}
 	}
-	return c.changeHold(func(key ids.EnvelopeKey, name string) error {
-		return c.Store.ReleaseHold(c.ctx, key, name, int64(seenRevision))
-	})
-}
-
-func (c *call) changeHold(change func(key ids.EnvelopeKey, name string) error) error {
 	name := c.getLastSegment()
 	if failure := custody.CheckHoldName(name); failure != nil {
 		return failure
@@ -75,7 +70,11 @@ func (c *call) changeHold(change func(key ids.EnvelopeKey, name string) error) e
 	if err != nil {
 		return err
 	}
-	if err := change(key, name); err != nil {
+	// The client may have repeated the request at another node, and then reversed it.
+	if err := c.refuseAbandonedRequest(); err != nil {
+		return err
+	}
+	if err := change(c.ctx, key, name, int64(seenRevision)); err != nil {
 		return err
 	}
 	c.writeHeader(http.StatusNoContent, 0)

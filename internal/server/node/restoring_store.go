@@ -93,9 +93,9 @@ func (s restoringStore) CheckHoldChange(ctx context.Context, key ids.EnvelopeKey
 	return hideAbsence(wasRestoring, s.Store.CheckHoldChange(ctx, key))
 }
 
-func (s restoringStore) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string) error {
+func (s restoringStore) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string, seenRevision int64) error {
 	wasRestoring := s.isRestoring()
-	return hideAbsence(wasRestoring, s.Store.PlaceHold(ctx, key, name))
+	return hideAbsence(wasRestoring, s.Store.PlaceHold(ctx, key, name, seenRevision))
 }
 
 func (s restoringStore) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, name string, seenRevision int64) error {

@@ -67,8 +67,9 @@ func (s *EnvelopeService) CheckHoldChange(ctx context.Context, key ids.EnvelopeK
 }
 
 // PlaceHold implements storeapi.Store.
-func (s *EnvelopeService) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string) error {
-	_, err := s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_PLACE_HOLD, HoldName: name, Placement: s.newPlacement()})
+func (s *EnvelopeService) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string, seenRevision int64) error {
+	request := &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_PLACE_HOLD, HoldName: name, Placement: s.newPlacement(), SeenRevision: &seenRevision}
+	_, err := s.submitCustodyRequest(ctx, key, request)
 	return err
 }
 

@@ -44,6 +44,9 @@ func TestSeedsWithHoldsSatisfyAllChecks(t *testing.T) {
 func (l *workload) sendRandomHoldRequest(target *site) {
 	subject, holds := l.drawKey(), l.oracle.holds
 	request := &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_PLACE_HOLD, HoldName: drawElement(l.scheduler, "first", "second")}
+	if l.drawBool(0.8) {
+		request.Placement = &custody.Placement{WriterId: 1 + uint64(target.id), PlacedSequence: 1 + int64(l.requestCount)}
+	}
 	switch percent := l.random.IntN(100); {
 	case percent < 50 && len(holds) > 0:
 		// A release that was sent before is a late duplicate.
