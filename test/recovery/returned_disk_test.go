@@ -80,8 +80,7 @@ func TestReturnedDiskRestoresAStepWhoseFileArrivesLater(t *testing.T) {
 	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.WaitUntilHealthy()
 	f.InjectFaults("remount a1", "start a1")
-	f.waitUntilLogContains("a1", "a quarantined replica has steps that the live shard lacks")
-	f.WaitForStatus("b", "owes the file of the signature", func(status client.SiteStatus) bool { return status.FilesOwed > 0 || status.FilesLost > 0 })
+	f.waitUntilLogContains("a1", "keeping a replica with steps whose files neither site has")
 	f.WaitForSuccess("a", f.NewUpload(file))
 	f.requireRecovery()
 }

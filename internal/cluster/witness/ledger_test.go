@@ -49,6 +49,22 @@ func requestTakeover(l *Ledger, site ids.Site, detachNumber, closed uint64) fail
 	return l.DecideGrant(site, failover.GrantRequest{DetachNumber: detachNumber, Closed: closed, WantsTakeover: true}, true).Kind
 }
 
+func TestResumedWitnessAsksBothSitesAgainAfterItsReplacementHasRun(t *testing.T) {
+	for _, node := range []ids.NodeID{b1, a2} {
+		l := newRecoveredLedger()
+		l.ConfirmDisk()
+		formerNonce := l.GetNonce()
+		l.CheckCounter(node, l.GetCounter()+1000)
+		l.RecordReport(siteA, 0, formerNonce, failover.Report{})
+		answerQuery(l, siteB, 1)
+		require.Equal(t, failover.GrantNone, requestTakeover(l, siteB, 1, 0))
+		require.Equal(t, failover.TrustNone, l.GetTrust())
+		answerQuery(l, siteA, 1)
+		require.Equal(t, failover.TrustConfirmed, l.GetTrust())
+		require.NotEqual(t, failover.GrantTakeover, requestTakeover(l, siteB, 1, 0), "site a may have the replacement's grant")
+	}
+}
+
 func TestBothSitesGetSoloDuringLinkCut(t *testing.T) {
 	l := newRecoveredLedger()
 	for _, site := range []ids.Site{siteA, siteB} {

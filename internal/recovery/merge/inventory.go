@@ -25,8 +25,13 @@ type sourceState struct {
 	// getSummary reads the replica at its first call. protocol is nil if the replica is empty or unreadable.
 	getSummary                                    func() (protocol *crosssite.State, lastTerm uint64)
 	isStarted, areVoidedCreatesMerged, isDeferred atomic.Bool
-	// isMerged is set for a damaged replica whose readable steps are all in the live shard.
-	isMerged      atomic.Bool
+	// isMerged is set for a replica that is kept although no other waits for it: it is damaged, or awaitsFiles.
+	isMerged atomic.Bool
+	// awaitsFiles is the field of the latest pass that has finished.
+	awaitsFiles atomic.Bool
+	// readMutex is held during a pass, and protects isReleased.
+	readMutex     syncutil.ChannelMutex
+	isReleased    bool
 	comparedCount atomic.Int64
 	// failure ended the latest attempt.
 	failure atomic.Pointer[error]
@@ -86,13 +91,17 @@ type Inventory struct {
 	UnmergedCount int `json:"unmerged_replicas"`
 	// DamagedCount counts the damaged replicas and disks that are kept although nothing more can be read from them.
 	DamagedCount int `json:"damaged_replicas"`
+	// AwaitingFilesCount counts those of them that are kept for steps whose files neither site has.
+	AwaitingFilesCount int `json:"replicas_awaiting_files,omitempty"`
 }
 
 // GetInventory does not block.
 func (s *Service) GetInventory() (inventory Inventory) {
 	for _, state := range s.listStates() {
 		if state.isMerged.Load() {
-			inventory.DamagedCount++
+			if inventory.DamagedCount++; state.awaitsFiles.Load() {
+				inventory.AwaitingFilesCount++
+			}
 		} else {
 			inventory.UnmergedCount++
 		}

@@ -47,6 +47,8 @@ type pass struct {
 	// changedCount counts the envelopes of which the live shard lacked something, and unmergedCount those of which it still does.
 	changedCount, unmergedCount int
 	lastFailure                 error
+	// awaitsFiles means that the pass has left out steps whose files may be on a disk that has not returned yet.
+	awaitsFiles bool
 }
 
 // task is a chain or a tombstone of the source.
@@ -283,6 +285,14 @@ func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.S
 			validCount = index
 		}
 	}
+	if changes.HasNewLoss {
+		// The envelope is served without these steps already, and would answer 503 with one that lacks a file.
+		servableCount, err := p.countServableSteps(ctx, key, chain.Branch[:validCount], int(live.StoredVersion))
+		if err != nil {
+			return nil, err
+		}
+		p.awaitsFiles, validCount = p.awaitsFiles || servableCount < validCount, servableCount
+	}
 	chain.Branch = chain.Branch[:validCount]
 	stepCount, isFork := DecideChain(chain, live, changes)
 	var change *shard.Operation
@@ -301,6 +311,18 @@ func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.S
 		}
 	}
 	return change, nil
+}
+
+// countServableSteps returns the length of steps up to the first after storedCount of which neither site shows a file.
+func (p *pass) countServableSteps(ctx context.Context, key ids.EnvelopeKey, steps shard.Branch, storedCount int) (int, error) {
+	for index := storedCount; index < len(steps); index++ {
+		if isAbsent, err := p.live.isAnyFileAbsent(ctx, steps[index].Step.Request.GetFileInfos(key.GetTenant())); isAbsent {
+			return index, nil
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return len(steps), nil
 }
 
 // listRequiredFiles returns the files without which the chain's step at index is not restored.

@@ -31,7 +31,7 @@ func (s *Service) releaseCoveredSources(ctx context.Context) {
 	if err != nil || slices.ContainsFunc(counts, func(count int) bool { return count > 0 }) {
 		return
 	}
-	_, err = s.releaseSources(func(id ids.Shard) bool {
+	_, err = s.releaseSources(false, func(id ids.Shard) bool {
 		if int(id) >= s.options.ShardCount || s.options.Quarantine.HasFailedReads() {
 			return false
 		}
@@ -48,16 +48,17 @@ func (s *Service) releaseDamagedSources() (releasedCount int, err error) {
 	if err := s.options.Quarantine.RetryFailedReads(); err != nil {
 		return 0, err
 	}
-	return s.releaseSources(func(ids.Shard) bool { return true })
+	return s.releaseSources(true, func(ids.Shard) bool { return true })
 }
 
-// releaseSources releases the merged sources for whose shards isCovered holds. An unreadable disk needs all shards.
-func (s *Service) releaseSources(isCovered func(ids.Shard) bool) (releasedCount int, err error) {
+// releaseSources releases the merged sources for whose shards isCovered holds. An unreadable disk needs all shards,
+// and a source that awaits files isConfirmed.
+func (s *Service) releaseSources(isConfirmed bool, isCovered func(ids.Shard) bool) (releasedCount int, err error) {
 	store := s.options.Quarantine
 	for _, state := range s.listStates() {
-		if state.isMerged.Load() && isCovered(state.getShard()) {
+		if state.isMerged.Load() && (isConfirmed || !state.awaitsFiles.Load()) && isCovered(state.getShard()) {
 			slog.Info("releasing a damaged replica", "shard", state.Group, "source", state.Source)
-			releasedCount, err = releasedCount+1, errors.Join(err, store.ReleaseReplica(state.Replica))
+			releasedCount, err = releasedCount+1, errors.Join(err, s.releaseSource(state))
 		}
 	}
 	for id := range ids.Shard(s.options.ShardCount) {
@@ -66,4 +67,13 @@ func (s *Service) releaseSources(isCovered func(ids.Shard) bool) (releasedCount 
 		}
 	}
 	return releasedCount + 1, errors.Join(err, store.ReleaseUnreadableDisks())
+}
+
+// releaseSource waits for a pass that reads the replica.
+func (s *Service) releaseSource(state *sourceState) error {
+	state.readMutex.Lock()
+	defer state.readMutex.Unlock()
+	err := s.options.Quarantine.ReleaseReplica(state.Replica)
+	state.isReleased = err == nil
+	return err
 }

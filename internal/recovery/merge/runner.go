@@ -26,6 +26,8 @@ const (
 	minReadRetryDelay   = 5 * time.Second
 )
 
+var errReleased = errors.New("the operator has released the replica")
+
 // Start merges the replicas that are or will be in quarantine, until stop is called.
 func (s *Service) Start(live *LiveSite) (stop func()) {
 	s.live.Store(live)
@@ -68,11 +70,20 @@ func (s *Service) runReadRetries(ctx context.Context) {
 	}
 }
 
-// mergeUntilDone returns once the replica is released, or is damaged and merged.
+// mergeUntilDone returns once the replica is released, or is damaged and merged. It repeats the pass while steps await their files.
 func (s *Service) mergeUntilDone(ctx context.Context, state *sourceState) {
 	for readFailureCount := 0; ctx.Err() == nil; {
+		startTime := time.Now()
 		damage, err := s.runPass(ctx, state, readFailureCount > 0)
 		switch {
+		case errors.Is(err, errReleased):
+			return
+		case state.awaitsFiles.Load() && (state.isMerged.Load() || err == nil && (damage == nil || state.IsDamaged || readFailureCount == maxReadFailureCount)):
+			if !state.isMerged.Swap(true) {
+				slog.Warn("keeping a replica with steps whose files neither site has", "shard", state.Group, "source", state.Source)
+			}
+			_ = clock.Sleep(ctx, max(releaseInterval, readRetryIdleFactor*time.Since(startTime))) // The loop's condition notices the end of ctx.
+			continue
 		case err != nil:
 		case damage == nil && !state.IsDamaged:
 			if err = s.options.Quarantine.ReleaseReplica(state.Replica); err == nil {
@@ -107,15 +118,23 @@ func (s *Service) runPass(ctx context.Context, state *sourceState, hasReadFailur
 	if state.IsDamaged || hasReadFailure {
 		readLiveSteps = func(key ids.EnvelopeKey) [][]byte { return p.readLiveSteps(ctx, key) }
 	}
+	state.readMutex.Lock()
+	defer state.readMutex.Unlock()
+	if state.isReleased {
+		return nil, errReleased
+	}
 	damage = s.readSource(state.Replica, readLiveSteps, func(source *shard.ReplicaCopy) {
 		p.source = source
-		if err = p.mergeSource(ctx); err == nil && !plan.NeedsSecondPass {
+		if err = p.mergeSource(ctx); err == nil && !plan.NeedsSecondPass && !p.awaitsFiles {
 			slog.Info("merged a quarantined replica", "shard", state.Group, "source", state.Source, "compared_count", p.comparedCount, "changed_count", p.changedCount)
 		}
 	})
 	if err == nil && plan.NeedsSecondPass {
 		state.isDeferred.Store(true)
 		err = errors.New("the replica is compared again after the others")
+	}
+	if err == nil && (p.awaitsFiles || damage == nil || state.IsDamaged) {
+		state.awaitsFiles.Store(p.awaitsFiles)
 	}
 	return damage, err
 }

@@ -28,6 +28,7 @@ func SumMergeReports(nodes ...*NodeSample) (report MergeReport) {
 	for _, node := range nodes {
 		report.Quarantine.UnmergedCount += node.Quarantine.UnmergedCount
 		report.Quarantine.DamagedCount += node.Quarantine.DamagedCount
+		report.Quarantine.AwaitingFilesCount += node.Quarantine.AwaitingFilesCount
 		for _, condition := range node.Conditions {
 			if summary := condition.Summary; !isCounted[summary.Shard] {
 				isCounted[summary.Shard] = true
@@ -53,7 +54,11 @@ func (l *findingList) addMergeFindings(report *Report) {
 			l.addFinding(SeverityWarning, "quarantine_unmerged", "The merge runs by itself once the shards serve. Wipe no node of the site until it ends.",
 				"%d quarantined replicas at site %s may hold steps that the live shards lack.", count, site.Site)
 		}
-		if count := site.Quarantine.DamagedCount; count > 0 {
+		if count := site.Quarantine.AwaitingFilesCount; count > 0 {
+			l.addFinding(SeverityWarning, "quarantine_awaits_files", "Start the nodes on any earlier disks that are left, or upload the files. Otherwise run "+acknowledgement+".",
+				"%d quarantined replicas at site %s have lost steps whose files neither site has. Their envelopes are served without those steps.", count, site.Site)
+		}
+		if count := site.Quarantine.DamagedCount - site.Quarantine.AwaitingFilesCount; count > 0 {
 			l.addFinding(SeverityWarning, "quarantine_damaged", "They are deleted once the site is repaired without loss, or by "+acknowledgement+".",
 				"%d damaged replicas are kept in quarantine at site %s. Their readable steps are merged.", count, site.Site)
 		}
