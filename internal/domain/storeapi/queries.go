@@ -33,6 +33,8 @@ type ListPage struct {
 	NextCursor string
 	// IsComplete is false if envelopes may be missing. Those in Items are fresh either way.
 	IsComplete bool
+	// DependsOnOneSite means that the loss of a site may remove steps on which the page depends.
+	DependsOnOneSite bool
 }
 
 // ListItem is an envelope of a list.

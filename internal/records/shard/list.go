@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
@@ -60,7 +61,10 @@ func (e *operationEvaluator) evaluateList(o *operation) {
 		page, _ := e.readListPage(o.ListQuery, func(*history) bool { return true })
 		// An envelope may have entered or left the page through a tentative step.
 		location := crosssite.StepLocation{Site: e.machine.options.Site, Position: e.findLastTentativeStep(o.ListQuery, page)}
-		e.operations.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: location, page: page, onFinal: func() { e.operations.finishOperation(o, &Result{ListPage: page}) }})
+		e.operations.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: location, page: page, onFinal: func() {
+			page.DependsOnOneSite = page.DependsOnOneSite || e.protocol.IsDetached
+			e.operations.finishOperation(o, &Result{ListPage: page})
+		}})
 	case o.probeResult == nil && !e.peer.isAbsent && !e.lease.hasLease(o):
 		e.lease.waiters = append(e.lease.waiters, o.suspend())
 	default:
@@ -84,7 +88,7 @@ func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*histor
 	positions, lastPosition := scanListRows(e.machine.storage, query)
 	// A forked envelope may belong on any page of its tenant, by the branch that is not its chain. So may a partial chain.
 	isIncomplete := e.machine.hasForkWithPrefix(query.Tenant) || len(query.PartyEmailTerm) != 0 && !e.machine.header.IsBackfillComplete
-	page, reader := &ListPage{LastPosition: lastPosition, IsIncomplete: isIncomplete}, pageReader{histories: e.machine.histories}
+	page, reader := &ListPage{LastPosition: lastPosition, IsIncomplete: isIncomplete, DependsOnOneSite: e.protocol.IsDetached}, pageReader{histories: e.machine.histories}
 	defer e.pages.recordPage(ids.Tenant(query.Tenant), &reader, e.environment.GetTime)
 	summarySize := 0
 	for index := range positions {
@@ -94,6 +98,7 @@ func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*histor
 			// Only a collision between the terms of two tenants leads here.
 		case e.machine.checkUnblocked(source.key[:], nil) != nil:
 		case isShown(source):
+			page.DependsOnOneSite = page.DependsOnOneSite || e.mayOweActionFile(source)
 			summary := source.buildSummary()
 			page.Items, summarySize = append(page.Items, &ListItem{Position: positions[index][:], Summary: summary}), summarySize+source.estimateSummarySize()
 			reader.loadedSize = max(reader.loadedSize, summarySize)
@@ -106,6 +111,12 @@ func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*histor
 		}
 	}
 	return page, hasOmission
+}
+
+// mayOweActionFile reports whether a declaration could cut the chain of source back to an earlier version.
+func (e *operationEvaluator) mayOweActionFile(source *history) bool {
+	return (e.machine.owesFiles() || e.peer.report.GetOwesFiles()) &&
+		slices.ContainsFunc(e.machine.findUngatedSteps(source.steps[1:]), func(step historyStep) bool { return step.stepDetails != nil && step.hasFiles })
 }
 
 // findLastTentativeStep returns the log position of the last tentative step on which page may depend,

@@ -86,7 +86,7 @@ func (p *pass) startPage(ctx context.Context, listCursor string) (waitForPage fu
 
 // voidPage returns counted with page added. hasChanged reports that an envelope which page shows as open has ended.
 func (p *pass) voidPage(ctx context.Context, page storeapi.ListPage, counted progress) (_ progress, hasChanged bool) {
-	counted.listCursor, counted.hasIncompletePage = page.NextCursor, counted.hasIncompletePage || !page.IsComplete
+	counted.listCursor, counted.hasIncompletePage = page.NextCursor, counted.hasIncompletePage || !holdsAtBothSites(page)
 	var openIDs []ids.EnvelopeID
 	for _, item := range page.Items {
 		switch status := item.Summary.Status; {
@@ -107,6 +107,8 @@ func (p *pass) voidPage(ctx context.Context, page storeapi.ListPage, counted pro
 	return counted, hasChanged
 }
 
+func holdsAtBothSites(page storeapi.ListPage) bool { return page.IsComplete && !page.DependsOnOneSite }
+
 // finishPass takes completeness from new lists, because a bulk send that is still running adds rows ahead of the cursor.
 func (p *pass) finishPass(ctx context.Context, counted progress, bulkSendID []byte) (storeapi.BulkVoidReport, error) {
 	report := counted.buildReport()
@@ -116,7 +118,7 @@ func (p *pass) finishPass(ctx context.Context, counted progress, bulkSendID []by
 	// An envelope that leaves the first status between the two lists is in the second, or is terminal.
 	for _, status := range []envelope.Status{envelope.Status_STATUS_SENT, envelope.Status_STATUS_AWAITING_SEAL} {
 		page, err := p.ListEnvelopes(ctx, storeapi.ListQuery{Term: p.term, Status: &status, Limit: 1})
-		if err != nil || !page.IsComplete || len(page.Items) > 0 || page.NextCursor != "" {
+		if err != nil || !holdsAtBothSites(page) || len(page.Items) > 0 || page.NextCursor != "" {
 			return report, err
 		}
 	}

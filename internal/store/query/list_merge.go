@@ -16,9 +16,10 @@ type listMerge struct {
 	// lastPositions holds how far each shard has been read, or nil if it has no more rows.
 	lastPositions [][]byte
 	// items is in ascending order of position.
-	items        []*shard.ListItem
-	size         int
-	isIncomplete bool
+	items []*shard.ListItem
+	size  int
+	// isIncomplete and dependsOnOneSite are true if they are for any shard.
+	isIncomplete, dependsOnOneSite bool
 	// trimPosition precedes every dropped item. It is nil if there is none.
 	trimPosition []byte
 	mutex        sync.Mutex
@@ -47,6 +48,7 @@ func (m *listMerge) addPage(id ids.Shard, page *shard.ListPage) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.items, m.size, m.isIncomplete = append(m.items, page.Items...), m.size+page.SizeVT(), m.isIncomplete || page.IsIncomplete
+	m.dependsOnOneSite = m.dependsOnOneSite || page.DependsOnOneSite
 	m.lastPositions[id] = bytes.Clone(page.LastPosition) // The original would retain the shard's whole reply.
 	if m.size > 2*maxListSize {
 		m.sortAndTrimItems()
