@@ -80,8 +80,9 @@ func TestReturnedDiskRestoresAStepWhoseFileArrivesLater(t *testing.T) {
 	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.WaitUntilHealthy()
 	f.InjectFaults("remount a1", "start a1")
-	f.waitUntilLogContains("a1", "keeping a replica with steps whose files neither site has")
+	f.waitForFindings("quarantine_awaits_files", "steps_lost")
 	f.WaitForSuccess("a", f.NewUpload(file))
+	f.waitForFindings("steps_lost")
 	f.requireRecovery()
 }
 

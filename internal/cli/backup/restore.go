@@ -159,7 +159,7 @@ func (r *restore) checkEntry(ctx context.Context, entry repository.Entry, verifi
 			getPurgeTime(tombstone).Format(time.RFC3339))
 	}
 	if name, _ := entry.FindNewestBundle(); name.IsOpen && !r.options.IsDataLossConfirmed {
-		live, err := r.Cluster.ReadRecord(ctx, entry.Key.GetOrigin(), entry.Key)
+		live, err := r.readLiveRecord(ctx, entry)
 		if err != nil {
 			return false, err
 		}
