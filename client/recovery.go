@@ -8,12 +8,18 @@ import (
 
 // RequestRecovery states, for the next 3 s, that the missing disks of site will not return. It returns one
 // sentence for each thing that the site still waits for; repeat it until there is none. It requires an operator's token.
-// It fails with CodeInvalidTransition, and has no effect, if the site may have acknowledged steps that no present copy has.
+// It fails with CodeInvalidTransition, and gives up nothing, if the site may have acknowledged steps that no present copy has.
 func (c *Client) RequestRecovery(ctx context.Context, site string) (waits []string, err error) {
 	return c.sendRecoveryRequest(ctx, site, url.Values{"site": {site}})
 }
 
-// RequestRecoveryWithDataLoss is RequestRecovery, but gives up such steps. Their envelopes can be signed and sealed again.
+// RequestRecoveryOnNewestDisks is RequestRecovery, and also states that no node runs on a restored copy, as after a power loss.
+// It still fails if there is evidence of a loss.
+func (c *Client) RequestRecoveryOnNewestDisks(ctx context.Context, site string) (waits []string, err error) {
+	return c.sendRecoveryRequest(ctx, site, url.Values{"site": {site}, "confirm_newest_disks": {"true"}})
+}
+
+// RequestRecoveryWithDataLoss is RequestRecovery, but gives up the steps that no present copy has. Their envelopes can be signed and sealed again.
 func (c *Client) RequestRecoveryWithDataLoss(ctx context.Context, site string) (waits []string, err error) {
 	return c.sendRecoveryRequest(ctx, site, url.Values{"site": {site}, "confirm_data_loss": {"true"}})
 }

@@ -225,7 +225,8 @@ func (f *nodeFlags) newProgressPrinter(command *cobra.Command) func(admin.Decomm
 			command.PrintErrln("A node that is down is removed once both sites are in sync and an audit has found every referenced file on other nodes. " +
 				"If other nodes have failed or restarted too, it must first have been down for the file grace period. " +
 				"To end the wait, start the node, or give up the files that only it holds with `serafin node decommission --confirm-data-loss NAME` for each lost node. " +
-				"A shard that has lost its majority is rebuilt from the other site. If that may lack steps, the shard waits for its nodes or for `serafin site recover`. " +
+				"A shard that has lost its majority is rebuilt from the other site. If that may lack steps, the node stays until it has returned, " +
+				"or until `serafin site recover SITE --confirm-data-loss` and `serafin site acknowledge-loss` have run. " +
 				"A shard with a replica that is down and one on a full disk cannot move: free space on the nodes that `serafin status` names under disk_nearly_full. " +
 				"A fenced site needs `serafin site resume` before it can fetch anything.")
 		}

@@ -54,12 +54,13 @@ func (f *siteFlags) newProcedureCommand(name, summary string, run func(admin.Sit
 func (f *siteFlags) newRecoverCommand() *cobra.Command {
 	command := newSiteSubcommand("recover", "State that SITE's missing disks will not return, and rebuild its stuck shards from every copy that is left")
 	isLossConfirmed := command.Flags().Bool("confirm-data-loss", false, "give up acknowledged steps that no present copy has; their envelopes can be sealed again")
+	areDisksNewest := command.Flags().Bool("confirm-newest-disks", false, "confirm that no node runs on a restored copy, as after a power loss; overrides no evidence of a loss")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options, err := f.BuildOptions(arguments[0])
 		if err != nil {
 			return err
 		}
-		operator := admin.SiteOperator{Output: command.OutOrStdout()}
+		operator := admin.SiteOperator{Output: command.OutOrStdout(), AreDisksNewest: *areDisksNewest}
 		if operator.Client, err = client.New(options); err != nil {
 			return err
 		}

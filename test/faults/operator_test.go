@@ -24,10 +24,11 @@ func (s *fixture) runProcedure(procedure func(admin.SiteOperator, context.Contex
 	require.NoError(s.t, procedure(admin.SiteOperator{Client: s.GetOperator(), Output: io.Discard}, ctx, "a"))
 }
 
-// recoverSiteA confirms no loss of data.
+// recoverSiteA confirms that the disks are the newest, but no loss of data.
 func (s *fixture) recoverSiteA() {
 	s.t.Helper()
 	s.runProcedure(func(operator admin.SiteOperator, ctx context.Context, site string) error {
+		operator.AreDisksNewest = true
 		return operator.RecoverSite(ctx, site, false)
 	})
 }

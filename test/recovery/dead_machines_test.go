@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -79,8 +80,15 @@ func TestTwoLostMachinesOfOneShardAreDecommissioned(t *testing.T) {
 	envelopeIDs := f.createEnvelopes("a", 40)
 	f.WaitForRecovery()
 	f.InjectFaults("wipe a4", "wipe a5")
-	f.decommissionConcurrently(listSiteANodes(4, 5)...)
+	var decommissions sync.WaitGroup
+	decommissions.Go(func() { f.decommissionConcurrently(listSiteANodes(4, 5)...) })
+	f.waitForStatusText("waits for the newest disks of the nodes [a4 a5]")
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
+	for _, site := range []string{"a", "b"} {
+		f.requireCommand("site", "acknowledge-loss", site)
+	}
+	decommissions.Wait()
 	f.requireRecovery()
 }
 

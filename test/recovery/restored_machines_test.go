@@ -55,7 +55,7 @@ func TestLoneSiteRestoredWholeSealsNothingTwice(t *testing.T) {
 			f.InjectFaults("start a")
 			f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a")
 			f.waitForStatusText("lost power or was restored from a copy")
-			f.waitForStatusText("`serafin site recover a`")
+			f.waitForStatusText("`serafin site recover a --confirm-newest-disks`")
 		})
 	}
 }
@@ -69,8 +69,10 @@ func TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice(t *testing.T) {
 	restoreMachines()
 	f.InjectFaults("heal", "start a")
 	f.probeEnvelopes(witnessSettleTime, envelopeIDs, "a", "b")
-	f.waitForStatusText("`serafin site recover a`")
-	f.requireCommand("site", "recover", "a")
+	f.waitForStatusText("`serafin site recover a --confirm-newest-disks`")
+	f.requireRefusedCommand("--confirm-newest-disks", "site", "recover", "a")
+	f.probeEnvelopes(time.Second, envelopeIDs, "a", "b")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.waitForStatusText("steps_lost")
 	f.WaitUntilHealthy()
 }
@@ -125,7 +127,7 @@ func TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope(t *testing.T) {
 	f.waitForStatusText("no usable disk and no anchor file")
 	require.Equal(t, http.StatusServiceUnavailable, f.SendOnce("a", create).Status)
 	f.InjectFaults("remount a", "start a")
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-newest-disks")
 	require.Equal(t, first.EnvelopeID, f.WaitForSuccess("a", create).EnvelopeID)
 }
 
@@ -136,8 +138,8 @@ func TestReplacedMachinesNeedTheOperator(t *testing.T) {
 	f.damageAnchors("a", os.Remove)
 	f.InjectFaults("start a")
 	f.waitForStatusText("no usable disk and no anchor file")
-	f.requireCommand("site", "recover", "a")
-	f.waitForStatusText("replaced machines may have accepted envelopes")
+	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
+	f.waitForStatusText("the site gave up a disk that may hold envelopes created in isolation")
 	f.requireRecovery()
 }
 
@@ -148,8 +150,8 @@ func TestLoneSiteWaitsForTheOperatorAfterAPowerLoss(t *testing.T) {
 	time.Sleep(historySaveTime)
 	f.damageAnchors("a", func(path string) error { return os.Chmod(path, 0o600) })
 	f.InjectFaults("start a")
-	f.waitForStatusText("may lack its last single_site steps, and waits for `serafin site recover a`")
-	f.requireCommand("site", "recover", "a")
+	f.waitForStatusText("may lack its last single_site steps, and waits for `serafin site recover a --confirm-newest-disks`")
+	f.requireCommand("site", "recover", "a", "--confirm-newest-disks")
 	f.requireServed("a")
 }
 

@@ -83,7 +83,7 @@ func TestSiteRecoverTakesOverAfterASilentStopOfBothSites(t *testing.T) {
 	f.InjectFaults("heal", "start a")
 	f.waitForStatusText("waits for site b or `serafin site recover")
 	f.signEnvelopes("a", f.createEnvelopes("a", restoredEnvelopeCount), signerIDs...)
-	f.requireCommand("site", "recover", "a")
+	f.requireCommand("site", "recover", "a", "--confirm-newest-disks")
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
 	f.InjectFaults("start b")
 	f.requireRecovery()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/domain/archiveapi"
 	"serafin.example/store/test/testcluster"
 )
@@ -107,6 +109,7 @@ func TestSiteOnDisksFromBeforeAMoveAwaitsTheNewLocation(t *testing.T) {
 		f.evictEnvelopes()
 		f.InjectFaults("stop b", "restore b", "start b")
 		f.requireAwaitedArchiveAtB()
+		require.NoError(t, admin.SiteOperator{Client: f.GetOperator(), Output: io.Discard}.RecoverSite(t.Context(), "b", true))
 		f.waitForAttachment("b", archiveapi.AttachRequest{Location: movedLocation})
 		f.WaitForRecovery()
 		f.waitForArchive("b", "is not awaited", func(status *archiveapi.Status) bool { return status.AwaitedArchiveID == "" })

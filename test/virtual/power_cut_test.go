@@ -45,7 +45,7 @@ func useFourShards(options *testcluster.Options) { options.ShardCount = 4 }
 
 // finishAfterRecovery checks no time limits, because doubted envelopes have waited for the operator.
 func finishAfterRecovery(t *testing.T, s *scenario.Scenario, site string) {
-	require.NoError(t, admin.SiteOperator{Client: s.GetOperator(), Output: io.Discard}.RecoverSite(t.Context(), site, false))
+	require.NoError(t, admin.SiteOperator{Client: s.GetOperator(), Output: io.Discard, AreDisksNewest: true}.RecoverSite(t.Context(), site, false))
 	s.WaitForRecovery()
 	trial.AuditTogether(t.Context(), s.Recorder, testcluster.Timeout)
 	requireRightAnswers(t, s)

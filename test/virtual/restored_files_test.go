@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,6 +57,10 @@ func TestRestoredDisksDoNotReviveAPurgedFile(t *testing.T) {
 
 				s.InjectFaults(faults.afterDelete...)
 				s.InjectFaults("start a")
+				if slices.Contains(faults.afterDelete, "restore a") || slices.Contains(faults.afterDelete, "restore a2") {
+					// Nothing shows that a quorum of restored machines has accepted no envelope in isolation.
+					s.WaitUntil("site a is recovered", func() error { return recoverSiteA(t, s, false, true) })
+				}
 				checkPurged := func() (err error) {
 					for _, target := range []string{"a1", "a2", "a3", "b"} {
 						download := s.SendOnce(target, s.NewDownload(purged))

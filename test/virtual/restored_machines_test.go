@@ -177,7 +177,16 @@ func TestDoubtOfRestoredMachinesOutlastsLaterFaults(t *testing.T) {
 					s.InjectFaults(faults...)
 					s.RequireRefusals("a", attempts...)
 				}
-				s.WaitForRecovery()
+				// A site that has lost the disks of a quorum does not return to in_sync, but its shards serve.
+				for _, site := range bothSites {
+					s.WaitUntil("site "+site+" lists envelopes", func() error {
+						_, err := s.NewSiteClient(site).ListEnvelopes(t.Context(), client.ListQuery{})
+						return err
+					})
+				}
+				if !slices.Contains([]string{"second restore of a", "restore of b", "rebuild of both"}, name) {
+					s.WaitForRecovery()
+				}
 				require.NoError(t, s.GetOperator().SetSiteMode(t.Context(), "a", client.ModeDraining))
 				requireDoubt(t, s, doubtedIDs)
 				for _, site := range bothSites {

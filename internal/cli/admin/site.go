@@ -29,6 +29,8 @@ type SiteOperator struct {
 	Output io.Writer
 	// AwaitsRecovery may be nil. It reports whether a site is known to wait for `serafin site recover`.
 	AwaitsRecovery func(context.Context, ids.Site) bool
+	// AreDisksNewest makes RecoverSite state that no node runs on a restored copy.
+	AreDisksNewest bool
 }
 
 // GetPeerSite returns the name of the other site.

@@ -58,8 +58,12 @@ func (o SiteOperator) requestRecovery(ctx context.Context, site string, isLossCo
 	if isLossConfirmed {
 		return o.Client.RequestRecoveryWithDataLoss(ctx, site)
 	}
+	request := o.Client.RequestRecovery
+	if o.AreDisksNewest {
+		request = o.Client.RequestRecoveryOnNewestDisks
+	}
 	for deadline := time.Now().Add(refusalTimeout); ; {
-		waits, err = o.Client.RequestRecovery(ctx, site)
+		waits, err = request(ctx, site)
 		if !client.HasCode(err, client.CodeInvalidTransition) || time.Now().After(deadline) || clock.Sleep(ctx, statusPollInterval) != nil {
 			return waits, err
 		}

@@ -9,8 +9,7 @@ import (
 	"serafin.example/store/internal/disk/anchor"
 )
 
-// A node's anchor has the store id, run and counter of its last write at diskRecordIndex. Each shard's record has
-// the number of the last detachment in which the disk took entries, and the highest such number of a lost disk.
+// A node's anchor has the store id, run and counter of its last write at diskRecordIndex. A shardRecord follows for each shard.
 // The stamp follows the last shard's record, and the record of diskAnchor.restoredRun follows the stamp.
 // Release 0.2 may have written one further record.
 const diskRecordIndex = 0
@@ -29,6 +28,8 @@ type diskAnchor struct {
 	isPastUnknown, hasPreviousRun bool
 	// restoredRun is the last run that started on a machine which may have been restored, or 0.
 	restoredRun uint64
+	// shards caches the records of the file. It holds zeros until compareDisk.
+	shards []shardRecord
 	// lostDetachNumbers is replaced and never changed, because announcements share it.
 	lostDetachNumbers map[uint32]uint64
 }
@@ -57,13 +58,21 @@ func (a *diskAnchor) compareDisk(history *History, counter uint64, shardCount in
 	a.isDiskAbsent, a.lostDetachNumbers = isLost && counter == 0, map[uint32]uint64{}
 	for shard := range ids.Shard(shardCount) {
 		record = a.file.ReadRecord(getShardRecordIndex(shard))
-		if isLost && record[0] != 0 {
-			record = anchor.Record{0, max(record[0], record[1])}
-			a.file.WriteRecord(getShardRecordIndex(shard), record)
+		a.shards[shard] = shardRecord{record[0], record[1], continuity(record[2])}
+		a.updateShard(shard, func(updated *shardRecord) {
+			if isLost {
+				updated.detachNumber, updated.lostDetachNumber = 0, max(updated.detachNumber, updated.lostDetachNumber)
+			}
+			if a.file.MayBeRestored() {
+				updated.continuity = max(updated.continuity, continuityGap)
+			}
+		})
+		if number := a.shards[shard].lostDetachNumber; number != 0 {
+			a.lostDetachNumbers[uint32(shard)] = number
 		}
-		if record[1] != 0 {
-			a.lostDetachNumbers[uint32(shard)] = record[1]
-		}
+	}
+	if isLost || counter == 0 {
+		a.recordLostDisk()
 	}
 }
 
@@ -95,25 +104,23 @@ func (t *Tracker) RecordWrite(storeID, counter uint64) {
 func (t *Tracker) RecordDetachment(shard ids.Shard, detachNumber uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.anchor.file.WriteRecord(getShardRecordIndex(shard), anchor.Record{detachNumber, t.anchor.lostDetachNumbers[uint32(shard)]})
+	t.anchor.updateShard(shard, func(record *shardRecord) { record.detachNumber = detachNumber })
 }
 
-// ForgetLostDetachment is for a shard whose replica on this node lacks no steps by its own state. It does nothing and
-// returns false while that state may be an old copy.
-func (t *Tracker) ForgetLostDetachment(shard ids.Shard) (isForgotten bool) {
+// CompleteAnchor is for a shard that lacks no steps of this node's earlier disks. It does nothing and returns false
+// while the evidence for that may be an old copy.
+func (t *Tracker) CompleteAnchor(shard ids.Shard) (isComplete bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.anchor.lostDetachNumbers[uint32(shard)] == 0 {
-		return true
-	}
 	if !t.history.isChecked() {
 		return false
 	}
-	index := getShardRecordIndex(shard)
-	t.anchor.file.WriteRecord(index, anchor.Record{t.anchor.file.ReadRecord(index)[0]})
-	t.anchor.lostDetachNumbers = maps.Clone(t.anchor.lostDetachNumbers)
-	delete(t.anchor.lostDetachNumbers, uint32(shard))
-	t.version++
+	t.anchor.updateShard(shard, func(record *shardRecord) { record.lostDetachNumber, record.continuity = 0, continuityComplete })
+	if t.anchor.lostDetachNumbers[uint32(shard)] != 0 {
+		t.anchor.lostDetachNumbers = maps.Clone(t.anchor.lostDetachNumbers)
+		delete(t.anchor.lostDetachNumbers, uint32(shard))
+		t.version++
+	}
 	return true
 }
 

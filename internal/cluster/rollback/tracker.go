@@ -85,6 +85,7 @@ func Open(options Options) (*Tracker, error) {
 		wakePublisher: make(chan struct{}, 1), wakeSaver: make(chan struct{}, 1),
 		anchor: diskAnchor{file: anchor.NewStampedFile(options.Anchor, getShardRecordIndex(0)+options.ShardCount, history.IsAnchorStamped, options.TrustsAnchorAfterReboot)},
 	}
+	t.anchor.shards = make([]shardRecord, options.ShardCount)
 	options.Transport.MarkRecoveryMethod(methodPublish)
 	options.Transport.SetEventObserver(t.handleEvent)
 	observer.servePublications(options.Transport, t.completeAnswer)
@@ -297,6 +298,7 @@ func (t *Tracker) updateVerdictLocked() (hasChanged bool) {
 	}
 	level := slog.LevelInfo
 	if verdict == Behind {
+		t.anchor.recordLostDisk()
 		level = slog.LevelError
 	}
 	slog.Log(context.Background(), level, "verdict on this node's disk changed",

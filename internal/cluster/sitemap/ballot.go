@@ -101,8 +101,12 @@ func (m *Manager) runBallot(ctx context.Context, ballot uint32) error {
 			maxShardSize = placement.LargeGroupSize
 		}
 		record = newInitialMap(roster, m.options.ShardCount, maxShardSize, promises.getStoreIDs(), max(rand.Uint64(), 1), ballot)
+		isDeclared = isDeclared || m.isDeclaredDestroyed.Load()
 		for _, group := range record.Shards {
-			group.FollowsDeclaration = isDeclared || m.isDeclaredDestroyed.Load()
+			group.FollowsDeclaration = isDeclared
+		}
+		if !isDeclared {
+			m.recordPreviousBootstrap(ctx, record, promises)
 		}
 		m.logger.Info("bootstrapping the site", "ballot", ballot, "node_count", len(roster.Nodes))
 	} else {

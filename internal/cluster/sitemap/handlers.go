@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/net/transport"
 )
@@ -146,6 +147,10 @@ func (m *Manager) handleGetReplicaStates(ctx context.Context, request *transport
 	}
 	reply := &ReplicaStates{Groups: map[uint32]*ReplicaState{}, HasUnmergedData: m.options.Recovery.HasUnmergedData()}
 	reply.IsStopping = m.isStopping.Load()
+	var err error
+	if reply.DiskProofs, err = m.listDiskProofs(&query); err != nil {
+		return nil, err
+	}
 	reply.HasShardWaits = query.IncludesShardWaits && len(m.options.Recovery.ListShardWaits(ctx)) > 0
 	for _, id := range query.Groups {
 		group := m.host.GetGroup(multiraft.GroupID(id))
@@ -161,7 +166,8 @@ func (m *Manager) handleGetReplicaStates(ctx context.Context, request *transport
 		}
 		reply.Groups[id] = &ReplicaState{
 			Voters: convertToReplicas(status.Voters), AppliedIndex: status.AppliedIndex, RestartEpoch: status.RestartEpoch,
-			Quarantined: convertToReplicas(m.options.Recovery.ListIntactQuarantined(group.GetID(), group.GetGeneration())),
+			Quarantined:      convertToReplicas(m.options.Recovery.ListIntactQuarantined(group.GetID(), group.GetGeneration())),
+			IsCompleteLeader: status.IsLeader && group.GetID() != GroupID && m.options.GetShardTrust(ids.Shard(id)) == ShardComplete,
 		}
 	}
 	if m.cache.getRecord().Version != query.MapVersion {

@@ -161,8 +161,7 @@ func (g *groupMaintainer) maintainGroup(ctx context.Context, group *multiraft.Gr
 			return err
 		}
 		change := planConfigurationChange(target, group.GetSelf(), status)
-		// A shard is confirmed by the disks with which it restarted, so those must stay its voters.
-		isFrozen := group.GetID() != GroupID && !g.options.IsShardConfirmed(ids.Shard(group.GetID()))
+		isFrozen := group.GetID() != GroupID && g.mustKeepVoters(ids.Shard(group.GetID()), target, status)
 		preferredLeader := choosePreferredLeader(target, status, g.isExcludedLeader)
 		if change.kind == changeNone || isFrozen || g.isHandingOver.Load() || preferredLeader != 0 && g.isExcludedLeader(g.self) {
 			if target.isTarget(status.Voters) {

@@ -64,8 +64,8 @@ type Options struct {
 	// files on the live nodes. If not, it requests an audit. It queries both sites, after admission.
 	CheckFileAudit func(notBefore time.Time) bool
 	Recovery       Recovery
-	// IsShardConfirmed reports whether this node's replica of a shard is known not to be an old copy. It must not block.
-	IsShardConfirmed func(ids.Shard) bool
+	// GetShardTrust judges this node's replica of a shard, and returns ShardUnconfirmed if it has none. It must not block.
+	GetShardTrust func(ids.Shard) ShardTrust
 	// IsDiskFull reports whether this node refuses files. It may be nil.
 	IsDiskFull func() bool
 	// IsDegraded names the nodes that lead only if no other can. It may be nil. Call NotifyHealthChanged after a change.
@@ -177,6 +177,8 @@ func (m *Manager) startHost(ctx context.Context, host *multiraft.Host) error {
 	m.startLoop(m.checkBootstrap)
 	m.startLoop(m.replaceStoppedReplicas)
 	m.startLoop((&verifier{Manager: m, startTime: time.Now()}).waiveMissingVoters)
+	m.startLoop(m.maintainFormerVoters)
+	m.startLoop((&anchorCompleter{Manager: m}).completeAnchor)
 	m.startLoop(m.newNotifier())
 	m.startLoop(m.newMapPoller())
 	m.startLoop(m.completePendingFence)

@@ -31,6 +31,12 @@ type Recovery interface {
 	FindCoverage(ctx context.Context, shards []ids.Shard) map[ids.Shard]failover.CoverageLevel
 	// FindRebuildCoverage is FindCoverage for shards without a majority, whose surviving replicas are on nodes.
 	FindRebuildCoverage(ctx context.Context, nodes []ids.NodeID, shards []ids.Shard) map[ids.Shard]failover.CoverageLevel
+	// CollectCoverage returns the answers on which FindCoverage rests.
+	CollectCoverage(ctx context.Context, shards []ids.Shard) failover.CoverageEvidence
+	// GetDiskProof, IsAnchorComplete and CompleteAnchor are the methods of rollback.Tracker.
+	GetDiskProof(id ids.Shard, closedDetachNumber uint64) failover.DiskProof
+	IsAnchorComplete(ids.Shard) bool
+	CompleteAnchor(ids.Shard) bool
 	// IsDiskProvenBySite and IsDiskBehind give the verdicts of the disk counters.
 	IsDiskProvenBySite() bool
 	IsDiskBehind() bool
@@ -59,6 +65,23 @@ type Recovery interface {
 // A declaration that the site is destroyed states that too, until the node has a new map.
 func (m *Manager) IsRecoveryRequested() bool {
 	return m.GetRecoveryRequest() != nil || m.isDeclaredDestroyed.Load() && m.cache.getRecord() == nil
+}
+
+// GetOperatorConfirmation returns the statement of the result of GetRecoveryRequest.
+func (m *Manager) GetOperatorConfirmation() failover.OperatorConfirmation {
+	return m.GetRecoveryRequest().GetConfirmation()
+}
+
+// GetConfirmation returns failover.ConfirmsNothing if r is nil.
+func (r *RecoveryRequest) GetConfirmation() failover.OperatorConfirmation {
+	switch {
+	case r != nil && !r.IsLossless:
+		return failover.ConfirmsDataLoss
+	case r.GetAreDisksNewest():
+		return failover.ConfirmsNewestDisks
+	default:
+		return failover.ConfirmsNothing
+	}
 }
 
 type recoveryOrder struct {
@@ -175,11 +198,20 @@ func (m *Manager) findGroupWait(id multiraft.GroupID, target *GroupRecord) strin
 }
 
 // RetireShard quarantines all replicas of a shard and replaces them by an empty group, unless the shard
-// has another generation already. It retries until ctx ends.
-func (m *Manager) RetireShard(ctx context.Context, shard ids.Shard, generation uint64) error {
+// has another generation already. isOutdated means that their state is known to be an old copy. It retries until ctx ends.
+func (m *Manager) RetireShard(ctx context.Context, shard ids.Shard, generation uint64, isOutdated bool) error {
+	var status multiraft.GroupStatus
+	if hosted := m.host.GetGroup(multiraft.GroupID(shard)); hosted != nil && hosted.GetGeneration() == generation {
+		var err error
+		if status, err = hosted.GetStatus(ctx); err != nil {
+			return fmt.Errorf("get the voters of shard %d: %w", shard, err)
+		}
+	}
 	return m.changeMap(ctx, fmt.Sprintf("retire shard %d", shard), func(successor *MapRecord) error {
 		if group := successor.Shards[shard]; group.Generation == generation {
-			group.State = GroupState_GROUP_STATE_LOST
+			if set := group.markLost(status.Voters); isOutdated && len(set.OutdatedNodes) == 0 {
+				set.OutdatedNodes = convertNodes[uint32](getMemberNodes(status.Current))
+			}
 		}
 		return nil
 	})

@@ -50,6 +50,17 @@ func (r *fakeRecovery) RestartNode(string)            { r.needsRestart.Store(tru
 
 func (r *fakeRecovery) MarkDiskChecked() {}
 
+func (r *fakeRecovery) IsAnchorComplete(ids.Shard) bool { return true }
+func (r *fakeRecovery) CompleteAnchor(ids.Shard) bool   { return true }
+
+func (r *fakeRecovery) GetDiskProof(ids.Shard, uint64) failover.DiskProof {
+	return failover.ProofComplete
+}
+
+func (r *fakeRecovery) CollectCoverage(context.Context, []ids.Shard) failover.CoverageEvidence {
+	return failover.CoverageEvidence{}
+}
+
 func (r *fakeRecovery) ListShardWaits(context.Context) []string {
 	if r.hasShardWait.Load() {
 		return []string{"shard 0 is held"}

@@ -60,9 +60,10 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 	vacatedNodes := input.current.listVacatedNodes()
 	// The nodes answer only for their version of the map, and only the newest version can have a successor.
 	input.current = input.current.adoptCleanupChanges(r.cache.getRecord())
-	input.removableNodes = r.selectRemovableNodes(ctx, input, vacatedNodes)
+	input.removableNodes = slices.DeleteFunc(r.selectRemovableNodes(ctx, input, vacatedNodes), input.current.isFormerVoter)
 	r.confirmLosses(&input)
 	r.postponeUncoveredLosses(ctx, &input)
+	r.collectPeerCoverage(ctx, &input)
 	input.hasPendingFence = r.cache.getMap().pendingFence != nil
 	input.current = input.current.adoptCleanupChanges(r.cache.getRecord())
 	successor := planRepair(input)

@@ -130,7 +130,7 @@ func (s *testSite) startNodes(nodes ...ids.NodeID) {
 		members.Subscribe(func() { node.monitor.SetNodes(members.GetNodeIDs(ids.SiteA), nil) })
 		node.manager, err = New(Options{
 			Transport: endpoint, DB: node.db, Liveness: node.monitor,
-			Recovery: s.getRecovery(id), IsShardConfirmed: func(ids.Shard) bool { return true },
+			Recovery: s.getRecovery(id), GetShardTrust: func(ids.Shard) ShardTrust { return ShardComplete },
 			GetFileProgress: func(bool) []placement.FileProgress { return reportCopiedFiles(node.manager) },
 			IsPeerComplete:  func() bool { return false },
 			CheckFileAudit:  func(time.Time) bool { return s.checkFileAudit(node.manager) },

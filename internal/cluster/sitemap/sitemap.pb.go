@@ -697,8 +697,10 @@ type VoterSet struct {
 	Voters []*ReplicaRecord `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`
 	// The peer site had mirrored every detachment up to this number to its end.
 	ClosedDetachNumber uint64 `protobuf:"varint,6,opt,name=closed_detach_number,json=closedDetachNumber,proto3" json:"closed_detach_number,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The nodes that replicated a state which the peer site or the witness has shown to be old.
+	OutdatedNodes []uint32 `protobuf:"varint,7,rep,packed,name=outdated_nodes,json=outdatedNodes,proto3" json:"outdated_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoterSet) Reset() {
@@ -771,6 +773,13 @@ func (x *VoterSet) GetClosedDetachNumber() uint64 {
 		return x.ClosedDetachNumber
 	}
 	return 0
+}
+
+func (x *VoterSet) GetOutdatedNodes() []uint32 {
+	if x != nil {
+		return x.OutdatedNodes
+	}
+	return nil
 }
 
 type ReplicaRecord struct {
@@ -1448,9 +1457,11 @@ type ReplicaState struct {
 	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	RestartEpoch uint64                 `protobuf:"varint,30,opt,name=restart_epoch,json=restartEpoch,proto3" json:"restart_epoch,omitempty"`
 	// The undamaged replicas of this generation in the node's quarantine.
-	Quarantined   []*ReplicaRecord `protobuf:"bytes,31,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Quarantined []*ReplicaRecord `protobuf:"bytes,31,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// The replica leads a shard that waits for no disk.
+	IsCompleteLeader bool `protobuf:"varint,32,opt,name=is_complete_leader,json=isCompleteLeader,proto3" json:"is_complete_leader,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -1509,6 +1520,13 @@ func (x *ReplicaState) GetQuarantined() []*ReplicaRecord {
 		return x.Quarantined
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetIsCompleteLeader() bool {
+	if x != nil {
+		return x.IsCompleteLeader
+	}
+	return false
 }
 
 type ReportRequest struct {
@@ -1944,7 +1962,7 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x13follows_declaration\x18P \x01(\bR\x12followsDeclaration\x12\x1d\n" +
 	"\n" +
 	"is_growing\x18Q \x01(\bR\tisGrowing\x12A\n" +
-	"\rformer_voters\x18Z \x03(\v2\x1c.serafin.sitemap.v1.VoterSetR\fformerVoters\"\xf3\x01\n" +
+	"\rformer_voters\x18Z \x03(\v2\x1c.serafin.sitemap.v1.VoterSetR\fformerVoters\"\x9a\x02\n" +
 	"\bVoterSet\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1954,7 +1972,8 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\vquorum_size\x18\x04 \x01(\rR\n" +
 	"quorumSize\x129\n" +
 	"\x06voters\x18\x05 \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\x06voters\x120\n" +
-	"\x14closed_detach_number\x18\x06 \x01(\x04R\x12closedDetachNumber\"E\n" +
+	"\x14closed_detach_number\x18\x06 \x01(\x04R\x12closedDetachNumber\x12%\n" +
+	"\x0eoutdated_nodes\x18\a \x03(\rR\routdatedNodes\"E\n" +
 	"\rReplicaRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"f\n" +
@@ -2016,12 +2035,13 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"diskProofs\x1a[\n" +
 	"\vGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .serafin.sitemap.v1.ReplicaStateR\x05value:\x028\x01\"\xd8\x01\n" +
+	"\x05value\x18\x02 \x01(\v2 .serafin.sitemap.v1.ReplicaStateR\x05value:\x028\x01\"\x86\x02\n" +
 	"\fReplicaState\x129\n" +
 	"\x06voters\x18\x01 \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\x06voters\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12#\n" +
 	"\rrestart_epoch\x18\x1e \x01(\x04R\frestartEpoch\x12C\n" +
-	"\vquarantined\x18\x1f \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\vquarantined\"0\n" +
+	"\vquarantined\x18\x1f \x03(\v2!.serafin.sitemap.v1.ReplicaRecordR\vquarantined\x12,\n" +
+	"\x12is_complete_leader\x18  \x01(\bR\x10isCompleteLeader\"0\n" +
 	"\rReportRequest\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\"\xe8\x02\n" +

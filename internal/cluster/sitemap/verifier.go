@@ -38,13 +38,14 @@ func (v *verifier) waiveMissingVoters(ctx context.Context) time.Duration {
 		if !group.IsVerified() {
 			unverified = append(unverified, group)
 		} else if group.GetID() != GroupID {
-			areShardsConfirmed = areShardsConfirmed && group.HasAppliedRestartEpoch() && v.options.IsShardConfirmed(ids.Shard(group.GetID()))
+			areShardsConfirmed = areShardsConfirmed && group.HasAppliedRestartEpoch() && v.options.GetShardTrust(ids.Shard(group.GetID())) != ShardUnconfirmed
 		}
 	}
 	if len(unverified) == 0 && areShardsConfirmed {
 		v.awaitedDisks.Store(nil)
 		v.options.Recovery.MarkDiskChecked()
 		v.isDiskChecked = true
+		v.wakeLoops() // completeAnchor waits for the check.
 	} else if time.Since(v.startTime) >= waiverDelay {
 		v.waiveCoveredShards(ctx, v.waiveWithoutPeer(ctx, unverified))
 	}

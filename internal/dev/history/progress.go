@@ -58,7 +58,7 @@ func (r *Recorder) describeProgress(ctx context.Context, startTime time.Duration
 			lines = append(lines, err.Error())
 		}
 	}
-	return append(lines, r.fetchFindings(ctx)...)
+	return append(lines, r.FetchFindings(ctx)...)
 }
 
 // describeOperations quotes the last failure of operations, or else the last operation.
@@ -72,8 +72,8 @@ func describeOperations(operations []*Operation) string {
 	return fmt.Sprintf("%d of the latest %d requests failed: %s", failureCount, len(operations), example)
 }
 
-// fetchFindings returns the findings of `serafin status`. Unlike a site's status, they say why it is catching up.
-func (r *Recorder) fetchFindings(ctx context.Context) (lines []string) {
+// FetchFindings returns the findings of `serafin status`. Unlike a site's status, they say why it is catching up.
+func (r *Recorder) FetchFindings(ctx context.Context) (lines []string) {
 	cluster := r.GetCluster()
 	if cluster.OperatorToken == "" {
 		return nil
@@ -99,7 +99,7 @@ func (r *Recorder) fetchFindings(ctx context.Context) (lines []string) {
 
 // FindDoubt returns the finding of `serafin status` about shards in doubt at site, or "".
 func (r *Recorder) FindDoubt(ctx context.Context, site string) string {
-	for _, line := range r.fetchFindings(ctx) {
+	for _, line := range r.FetchFindings(ctx) {
 		if strings.HasPrefix(line, "shard_in_doubt: ") && strings.Contains(line, "shards at site "+site) {
 			return line
 		}
@@ -110,12 +110,12 @@ func (r *Recorder) FindDoubt(ctx context.Context, site string) string {
 // IsRecoveryAdvised reports whether a shard in doubt at site waits for `serafin site recover` of that site, and not of the other one.
 func (r *Recorder) IsRecoveryAdvised(ctx context.Context, site string) bool {
 	doubt := r.FindDoubt(ctx, site)
-	return strings.Contains(doubt, "`serafin site recover`") || strings.Contains(doubt, "`serafin site recover "+site+"`")
+	return strings.Contains(doubt, "`serafin site recover "+site)
 }
 
 // addFindings appends the present findings to err.
 func (r *Recorder) addFindings(ctx context.Context, err error) error {
-	if findings := r.fetchFindings(ctx); len(findings) > 0 {
+	if findings := r.FetchFindings(ctx); len(findings) > 0 {
 		return fmt.Errorf("%w; %s", err, strings.Join(findings, " "))
 	}
 	return err

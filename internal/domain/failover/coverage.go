@@ -96,3 +96,16 @@ type CoverageEvidence struct {
 func (e CoverageEvidence) DecideLevel(site ids.Site, shard ids.Shard, detachNumber uint64) CoverageLevel {
 	return CombineMirrors(site, e.Mirrors[shard], e.Grants[shard], detachNumber)
 }
+
+// IsDeclaredDestroyed reports whether a replica at the peer site has recorded that this site's group of shard is destroyed.
+func (e CoverageEvidence) IsDeclaredDestroyed(shard ids.Shard) bool {
+	return slices.ContainsFunc(e.Mirrors[shard], func(mirror Mirror) bool { return mirror.IsDeclaredDestroyed })
+}
+
+// GetClosedDetachNumber returns the highest Mirror.Closed of shard, or 0 if no replica has answered.
+func (e CoverageEvidence) GetClosedDetachNumber(shard ids.Shard) (number uint64) {
+	for _, mirror := range e.Mirrors[shard] {
+		number = max(number, mirror.Closed)
+	}
+	return number
+}

@@ -61,6 +61,12 @@ func (s *State) NeedsStartDisks() bool {
 	return trust == Trust_TRUST_UNCONFIRMED || trust == Trust_TRUST_PARTIAL && s.HasDoubtfulPrivateEnvelopes()
 }
 
+// AwaitsVoters reports whether unknown envelopes wait for the proofs of the voters, whose disks are no longer judged by their counters.
+func (s *State) AwaitsVoters() bool {
+	r := s.GetRecovery()
+	return r.GetAwaitsMissingVoter() || r.GetTrust() == Trust_TRUST_PARTIAL && !s.NeedsStartDisks()
+}
+
 // IsInDoubt reports whether a forgotten or quarantined step may contradict this site's copy of an envelope.
 func (s *State) IsInDoubt(birth Birth, isTerminal bool) bool {
 	r, isOwn, isUnknown := s.Recovery, birth.Origin == s.getSelf(), birth.Position == 0

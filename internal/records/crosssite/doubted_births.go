@@ -67,7 +67,7 @@ func (s *State) forgetVoidedBirths(takeover *Marker) {
 // false if they are not known, or if other evidence may still confirm or disprove the disks.
 func (s *State) boundDoubt(f Findings) (doubts []*BirthRange, isBounded bool) {
 	r, v := s.Recovery, f.Voters
-	if f.Homes == nil || !v.needsOperator() || r.AwaitsMissingVoter && v.Missing > 0 {
+	if f.Homes == nil || !v.needsOperator() || s.mustWaitForVoter(f) {
 		return nil, false
 	}
 	own := &BirthRange{Origin: s.Site, AfterPosition: r.PrivatePosition, LastPosition: r.RestartPosition}

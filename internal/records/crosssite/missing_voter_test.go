@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/failover"
 )
 
 func TestPartialTrustSurvivesRestarts(t *testing.T) {
@@ -18,6 +19,9 @@ func TestPartialTrustSurvivesRestarts(t *testing.T) {
 	}
 	requested, complete := findings, findings
 	requested.IsRecoveryRequested, complete.Voters = true, VoterCounts{Total: 3, Compared: 3}
+	requested.RequiredConfirmation = failover.ConfirmsNewestDisks
+	require.Equal(t, Decision{Trust: Trust_TRUST_PARTIAL}, state.DecideTrust(requested))
+	requested.Confirmation = failover.ConfirmsNewestDisks
 	require.Equal(t, Decision{Trust: Trust_TRUST_CONFIRMED, IsLossPossible: true}, state.DecideTrust(requested))
 	require.Equal(t, Decision{Trust: Trust_TRUST_CONFIRMED}, state.DecideTrust(complete))
 

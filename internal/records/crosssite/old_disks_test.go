@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/failover"
 )
 
 func TestRecoveryOnOldDisksNeedsThePeerOrANewDeclaration(t *testing.T) {
@@ -20,7 +21,7 @@ func TestRecoveryOnOldDisksNeedsThePeerOrANewDeclaration(t *testing.T) {
 		"new declaration": {Findings{Peer: PeerSilent, Voters: behind}, true, true},
 	} {
 		state := newRestartedState(ids.SiteA, false)
-		state.Recovery.IsPeerDestroyed, test.findings.IsRecoveryRequested = test.isPeerDestroyed, true
+		state.Recovery.IsPeerDestroyed, test.findings.IsRecoveryRequested, test.findings.Confirmation = test.isPeerDestroyed, true, failover.ConfirmsDataLoss
 		decision := state.DecideTrust(test.findings)
 		require.Equal(t, test.isConfirmed, decision.Trust == Trust_TRUST_CONFIRMED, name)
 		require.Equal(t, test.isConfirmed, decision.IsLossPossible, name)
@@ -49,7 +50,7 @@ func TestMachinesThatMayBeRestoredNeedThePeerToCoverThem(t *testing.T) {
 		require.Equal(t, Decision{Trust: test.expected}, state.DecideTrust(findings), name)
 		state.Recovery.Trust = max(test.expected, Trust_TRUST_PARTIAL)
 		require.Equal(t, Decision{Trust: test.expected}, state.DecideTrust(findings), name)
-		findings.IsRecoveryRequested = true
+		findings.IsRecoveryRequested, findings.Confirmation = true, failover.ConfirmsDataLoss
 		require.Equal(t, Decision{IsLossPossible: test.expected != Trust_TRUST_CONFIRMED}, state.DecideTrust(findings), name)
 	}
 }
@@ -60,9 +61,9 @@ func TestRebootedSitesConfirmEachOtherOnlyAfterTheWitnessHasAnswered(t *testing.
 	require.Equal(t, Decision{Trust: Trust_TRUST_CONFIRMED}, state.DecideTrust(findings))
 	findings.Voters.AwaitsWitness = 2
 	require.Equal(t, Decision{Trust: Trust_TRUST_UNCONFIRMED}, state.DecideTrust(findings))
-	findings.IsRecoveryRequested = true
+	findings.IsRecoveryRequested, findings.Confirmation = true, failover.ConfirmsDataLoss
 	require.Equal(t, Decision{Trust: Trust_TRUST_CONFIRMED, IsLossPossible: true}, state.DecideTrust(findings))
-	findings.Peer, findings.IsRecoveryRequested = PeerConfirmed, false
+	findings.Peer, findings.IsRecoveryRequested, findings.Confirmation = PeerConfirmed, false, failover.ConfirmsNothing
 	require.Equal(t, Decision{Trust: Trust_TRUST_CONFIRMED}, state.DecideTrust(findings))
 }
 

@@ -60,7 +60,7 @@ func copyIfPresent[T any](target, source *T) {
 // startRun keeps the doubts of earlier runs that were never resolved.
 func (s *State) startRun(runID uint64) {
 	r := s.Recovery
-	r.AwaitsMissingVoter = r.AwaitsMissingVoter || r.Trust == Trust_TRUST_PARTIAL && !s.NeedsStartDisks()
+	r.AwaitsMissingVoter = s.AwaitsVoters()
 	switch {
 	case s.HasDoubtfulPrivateEnvelopes():
 	case s.IsDetached:

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/failover"
 )
 
 // newRestartedState has log position 10. If isDetached, the envelopes born after position 6 are private.
@@ -33,11 +34,11 @@ func TestDecideTrust(t *testing.T) {
 		"a reachable peer comes first":    {Findings{Peer: PeerAwaited, Grant: GrantClosed, Voters: compared}, false, unconfirmed},
 		"counters alone":                  {Findings{Peer: PeerSilent, Grant: GrantClosed, Voters: compared}, true, unconfirmed},
 		"current counters alone":          {Findings{Peer: PeerSilent, Grant: GrantClosed, Voters: VoterCounts{Total: 3, Compared: 3, Current: 2}}, false, confirmed},
-		"operator with counters alone":    {Findings{Peer: PeerSilent, Grant: GrantClosed, Voters: compared, IsRecoveryRequested: true}, false, withLoss},
+		"operator with counters alone":    {Findings{Peer: PeerSilent, Grant: GrantClosed, Voters: compared, IsRecoveryRequested: true, Confirmation: failover.ConfirmsDataLoss}, false, withLoss},
 		"empty peer with counters":        {Findings{Peer: PeerReplaceable, Grant: GrantClosed, Voters: compared}, false, confirmed},
 		"empty peer without counters":     {Findings{Peer: PeerReplaceable, Grant: GrantClosed, Voters: VoterCounts{Total: 3, Compared: 3, ComparedByWitness: 3}}, false, unconfirmed},
 		"stale counters":                  {Findings{Peer: PeerSilent, Grant: GrantClosed, Voters: VoterCounts{Total: 3, Stale: 3}}, false, unconfirmed},
-		"operator with stale counters":    {Findings{Peer: PeerSilent, Voters: VoterCounts{Total: 3, Stale: 3}, IsRecoveryRequested: true}, false, withLoss},
+		"operator with stale counters":    {Findings{Peer: PeerSilent, Voters: VoterCounts{Total: 3, Stale: 3}, IsRecoveryRequested: true, Confirmation: failover.ConfirmsDataLoss}, false, withLoss},
 		"a forgotten grant":               {Findings{Peer: PeerSilent, Grant: GrantForgotten, Voters: compared}, false, unconfirmed},
 		"missing voter and open grant":    {Findings{Peer: PeerConfirmed, Grant: GrantOpen, Voters: twoCurrent}, true, unconfirmed},
 		"missing voter and current disks": {Findings{Peer: PeerSilent, Grant: GrantClosed, Voters: twoCurrent}, true, confirmed},
@@ -48,9 +49,9 @@ func TestDecideTrust(t *testing.T) {
 		"old disks":                       {Findings{Peer: PeerConfirmed, Grant: GrantClosed, Voters: behind}, false, outdated},
 		"old disks and private envelopes": {Findings{Peer: PeerConfirmed, Grant: GrantClosed, Voters: behind}, true, unconfirmed},
 		"old disks and open grant":        {Findings{Peer: PeerConfirmed, Grant: GrantOpen, Voters: behind}, false, unconfirmed},
-		"operator with the peer":          {Findings{Peer: PeerConfirmed, Grant: GrantOpen, Voters: behind, IsRecoveryRequested: true}, false, outdated},
-		"operator without the peer":       {Findings{Peer: PeerSilent, Grant: GrantClosed, Voters: behind, IsRecoveryRequested: true}, false, unconfirmed},
-		"operator with an empty peer":     {Findings{Peer: PeerReplaceable, Voters: behind, IsRecoveryRequested: true}, false, withLoss},
+		"operator with the peer":          {Findings{Peer: PeerConfirmed, Grant: GrantOpen, Voters: behind, IsRecoveryRequested: true, Confirmation: failover.ConfirmsDataLoss}, false, outdated},
+		"operator without the peer":       {Findings{Peer: PeerSilent, Grant: GrantClosed, Voters: behind, IsRecoveryRequested: true, Confirmation: failover.ConfirmsDataLoss}, false, unconfirmed},
+		"operator with an empty peer":     {Findings{Peer: PeerReplaceable, Voters: behind, IsRecoveryRequested: true, Confirmation: failover.ConfirmsDataLoss}, false, withLoss},
 		"sources that the peer covers":    {Findings{Peer: PeerConfirmed, Grant: GrantClosed, Voters: compared, HasPendingSources: true}, false, Decision{OwnHold: Hold_HOLD_PRIVATE}},
 		"sources and open grant":          {Findings{Peer: PeerConfirmed, Grant: GrantOpen, Voters: compared, HasPendingSources: true}, true, Decision{OwnHold: Hold_HOLD_ALL}},
 	} {

@@ -5,6 +5,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/records/crosssite"
 )
 
@@ -81,6 +82,23 @@ func (c *confirmer) defersCreates() bool {
 // canServe is false while no answer about an old envelope, and no feed event, can be trusted.
 func (c *confirmer) canServe() bool { return !c.isRestarting && !c.leader.protocol.HasDoubtfulSteps() }
 
+// getRequiredConfirmation returns what the voters for which the shard waits need. Until the first round it assumes the worst.
+func (c *confirmer) getRequiredConfirmation() failover.OperatorConfirmation {
+	switch {
+	case c.leader.protocol.Recovery.GetTrust() != crosssite.Trust_TRUST_PARTIAL:
+		return failover.ConfirmsNothing
+	case c.rounds.findings.Voters.Total == 0:
+		return failover.ConfirmsDataLoss
+	default:
+		return c.rounds.findings.RequiredConfirmation
+	}
+}
+
+// mayHaveForgottenReferences reports whether steps that the shard waits for may list files that its index lacks.
+func (c *confirmer) mayHaveForgottenReferences() bool {
+	return c.leader.protocol.HasDoubtedBirths() || c.getRequiredConfirmation() != failover.ConfirmsNothing
+}
+
 // describeDoubt completes the sentence "The shard ...", or returns "" if no envelope is in doubt.
 func (c *confirmer) describeDoubt() string {
 	if doubt := c.describeOwnDoubt(); doubt != "" || !c.leader.protocol.HasDoubtedBirths() {
@@ -91,7 +109,7 @@ func (c *confirmer) describeDoubt() string {
 
 func describeDoubtedBirths(site ids.Site) string {
 	return fmt.Sprintf("refuses the open envelopes that site %s may have served alone, because that site has lost power or was restored from a copy, "+
-		"and waits for `serafin site recover %[1]s`", site)
+		"and waits for %s", site, failover.ConfirmsNewestDisks.FormatCommand(site))
 }
 
 // describeOwnDoubt omits the doubt that only a recovery of the peer site ends.
@@ -99,9 +117,11 @@ func (c *confirmer) describeOwnDoubt() string {
 	protocol, findings, peerSite := c.leader.protocol, c.rounds.findings, c.leader.machine.getPeerSite()
 	// The peer has not seen the steps under an open grant, so its return would not end the wait.
 	needsOperator := findings.Grant == crosssite.GrantOpen && protocol.MayLackLastSteps(findings) && findings.Voters.CanRecoverWithoutPeer()
+	site := c.leader.machine.options.Site
+	confirmDisks, confirmLoss := failover.ConfirmsNewestDisks.FormatCommand(site), failover.ConfirmsDataLoss.FormatCommand(site)
 	switch recovery := protocol.Recovery; {
 	case protocol.IsUnconfirmed() && findings.MayLackBacklog:
-		return "has restarted on disks that lack steps which it accepted alone, and waits for the newest disks or `serafin site recover`"
+		return "has restarted on disks that lack steps which it accepted alone, and waits for the newest disks or " + confirmLoss
 	case protocol.HasDefect():
 		return fmt.Sprintf("disagrees with site %s (%s), and waits for that site", peerSite, recovery.DefectReason)
 	case c.isRestarting || c.decided != nil || protocol.IsUnconfirmed() && findings.Peer == crosssite.PeerAwaited:
@@ -111,17 +131,22 @@ func (c *confirmer) describeOwnDoubt() string {
 	case protocol.NeedsStartDisks() && protocol.MayLackLastSteps(findings):
 		return "has lost power or was restored from a copy, may lack its last single_site steps, and waits for " + c.describeProofOfLastSteps()
 	case protocol.IsUnconfirmed() && findings.MayBothSitesBeRestored():
-		return "has rebooted or was restored from a copy together with the other site, and waits for the witness or `serafin site recover`"
+		return "has rebooted or was restored from a copy together with the other site, and waits for the witness or " + confirmDisks
 	case protocol.IsUnconfirmed():
-		return "may have restarted on old disks that lack single_site steps, and waits for the newest disks, the witness or `serafin site recover`"
+		return "may have restarted on old disks that lack single_site steps, and waits for the newest disks, the witness or " + confirmDisks
 	case recovery.GetOwnHold() != crosssite.Hold_HOLD_NONE && len(c.rounds.downSources.nodes) > 0:
-		return fmt.Sprintf("waits for the quarantined replicas on the nodes %v, which are down, or for `serafin site recover`", c.rounds.downSources.nodes)
+		return fmt.Sprintf("waits for the quarantined replicas on the nodes %v, which are down, or for %s", c.rounds.downSources.nodes, confirmLoss)
 	case recovery.GetOwnHold() != crosssite.Hold_HOLD_NONE:
 		return "waits for the merge of this site's quarantined replicas"
 	case recovery.GetPeerHold() != crosssite.Hold_HOLD_NONE:
 		return fmt.Sprintf("waits for the merge of the quarantined replicas of site %s", peerSite)
+	case recovery.GetTrust() == crosssite.Trust_TRUST_PARTIAL && findings.RequiredConfirmation != failover.ConfirmsNothing:
+		return fmt.Sprintf("may lack envelopes that were created in isolation, and waits for the newest disks of the nodes %v or %s",
+			c.rounds.awaitedNodes, findings.RequiredConfirmation.FormatCommand(site))
+	case recovery.GetTrust() == crosssite.Trust_TRUST_PARTIAL && protocol.NeedsStartDisks():
+		return "may lack steps that were accepted in isolation, and waits for the newest disks or " + confirmDisks
 	case recovery.GetTrust() == crosssite.Trust_TRUST_PARTIAL:
-		return "may lack envelopes that were created in isolation, and waits for the newest disks or `serafin site recover`"
+		return "may lack envelopes that were created in isolation, and waits for the newest disks or " + failover.ConfirmsNothing.FormatCommand(site)
 	case len(recovery.GetOwnDoubts()) > 0:
 		return describeDoubtedBirths(c.leader.machine.options.Site)
 	default:
@@ -132,17 +157,18 @@ func (c *confirmer) describeOwnDoubt() string {
 // describeAlternativeToPeer names the next step toward a confirmation without the peer site.
 func (c *confirmer) describeAlternativeToPeer() string {
 	findings, declaration := c.rounds.findings, fmt.Sprintf("`serafin site declare-destroyed %s`", c.leader.machine.getPeerSite())
+	command := failover.ConfirmsNewestDisks.FormatCommand(c.leader.machine.options.Site)
 	switch {
 	case 2*findings.Voters.Behind > findings.Voters.Total || findings.Grant == crosssite.GrantForgotten:
 		return declaration
 	case findings.Voters.Stale > 0:
-		return "`serafin site recover`, because it had lost the witness before it stopped"
+		return command + ", because it had lost the witness before it stopped"
 	case c.rounds.canConfirmWitness:
 		return "`serafin witness confirm-disk`"
 	case findings.Grant == crosssite.GrantUnknown:
 		return "the witness, or else " + declaration
 	case findings.Voters.CanRecoverWithoutPeer():
-		return fmt.Sprintf("`serafin site recover %s`, because the witness did not observe its last writes", c.leader.machine.options.Site)
+		return command + ", because the witness did not observe its last writes"
 	default:
 		return declaration
 	}
@@ -150,7 +176,7 @@ func (c *confirmer) describeAlternativeToPeer() string {
 
 // describeProofOfLastSteps names what ends the wait for crosssite.State.MayLackLastSteps.
 func (c *confirmer) describeProofOfLastSteps() string {
-	command := fmt.Sprintf("`serafin site recover %s`", c.leader.machine.options.Site)
+	command := failover.ConfirmsNewestDisks.FormatCommand(c.leader.machine.options.Site)
 	if c.rounds.findings.Grant == crosssite.GrantUnknown && c.leader.protocol.IsUnconfirmed() {
 		return "the witness or " + command
 	}

@@ -36,7 +36,7 @@ func (r *Replica) DescribeRecoveryWait() string {
 // IsSettled reports whether the shard has state that no comparison or merge is about to change. s may be nil.
 func (s *Summary) IsSettled() bool {
 	protocol := s.GetHeader().GetProtocol()
-	return protocol != nil && (s.Doubt == "" || (protocol.IsRecovering() || protocol.HasDoubtedBirths()) && !protocol.IsUnconfirmed() && !protocol.IsHeld())
+	return protocol != nil && !s.LacksQuorumDisks && (s.Doubt == "" || (protocol.IsRecovering() || protocol.HasDoubtedBirths()) && !protocol.IsUnconfirmed() && !protocol.IsHeld())
 }
 
 // EnvelopeDiagnosis is one replica's state of an envelope and its shard. It may be stale, and has no personal data.

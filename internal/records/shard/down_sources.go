@@ -18,12 +18,12 @@ type downSources struct {
 }
 
 // completeInspection keeps those of heldNodes that are down among the sources, until the operator gives up on them.
-func (d *downSources) completeInspection(inspection *GroupInspection, heldNodes []uint32, now time.Time, isRecoveryRequested bool) {
+func (d *downSources) completeInspection(inspection *GroupInspection, heldNodes []uint32, now time.Time, isLossConfirmed bool) {
 	nodes := slices.DeleteFunc(slices.Clone(inspection.DownNodes), func(node ids.NodeID) bool { return !slices.Contains(heldNodes, uint32(node)) })
 	if !slices.Equal(nodes, d.nodes) {
 		d.nodes, d.changeTime = nodes, now
 	}
-	if d.areAbandoned = len(nodes) > 0 && isRecoveryRequested && now.Sub(d.changeTime) >= sourceRestartTimeout; d.areAbandoned {
+	if d.areAbandoned = len(nodes) > 0 && isLossConfirmed && now.Sub(d.changeTime) >= sourceRestartTimeout; d.areAbandoned {
 		return
 	}
 	for _, node := range nodes {

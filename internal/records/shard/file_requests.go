@@ -22,7 +22,7 @@ func (r *Replica) HasAllReferences() bool { return r.leader != nil && hasAllRefe
 
 // MayHaveForgottenReferences reports whether this leader answers a FileRequest with UncertainIndexes, which its reference index does not show.
 func (r *Replica) MayHaveForgottenReferences() bool {
-	return r.leader != nil && r.leader.protocol.HasDoubtedBirths()
+	return r.leader != nil && r.leader.confirmer.mayHaveForgottenReferences()
 }
 
 func hasAllReferences(l *leader) bool { return !l.isStopped && l.confirmer.canServe() }
@@ -39,7 +39,7 @@ func findReferences(l *leader, request *FileRequest) *Reply {
 		} else {
 			result.IsReferenced[index] = locators.ApplyFilter(request, ids.FileKey(file.Key), result)
 		}
-		if l.protocol.HasDoubtedBirths() {
+		if l.confirmer.mayHaveForgottenReferences() {
 			result.UncertainIndexes = append(result.UncertainIndexes, uint32(index))
 		}
 	}

@@ -271,3 +271,7 @@ func BenchmarkPairBulkRow(b *testing.B) {
 		return row
 	})
 }
+
+func (*instantGroup) GetOperatorConfirmation() failover.OperatorConfirmation {
+	return failover.ConfirmsNothing
+}

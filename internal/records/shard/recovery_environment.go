@@ -37,8 +37,8 @@ type GroupInspection struct {
 	DownNodes []ids.NodeID
 	// LostDetachNumber is the highest result of Replica.GetBacklogDetachNumber on a disk that its node no longer has.
 	LostDetachNumber uint64
-	// IsPastUnknown means that the leader's node has lost its anchor file too, and may have run in isolation before.
-	IsPastUnknown bool
+	// VoterWait covers the voters of earlier groups and configurations, and the present ones if Replica.AwaitsVoters.
+	VoterWait failover.VoterWait
 	// FollowsDeclaration means that the group is the first since this site was declared destroyed, which gave up all earlier
 	// disks. It is false after a cold start, because the group may then be an old copy.
 	FollowsDeclaration bool
@@ -54,6 +54,8 @@ type Recovery interface {
 	RetireGroup()
 	// IsRecoveryRequested reports whether `serafin site recover` runs for this site. A change causes a Flush.
 	IsRecoveryRequested() bool
+	// GetOperatorConfirmation returns the statement of that command, and failover.ConfirmsNothing while none runs.
+	GetOperatorConfirmation() failover.OperatorConfirmation
 	// IsPeerDeclaredDestroyed reports whether an operator has declared so since the peer site was last
 	// reachable. A change causes a Flush.
 	IsPeerDeclaredDestroyed() bool

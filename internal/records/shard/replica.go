@@ -152,6 +152,7 @@ func (r *Replica) GetSummary() *Summary {
 	summary := &Summary{Shard: uint32(r.machine.options.Shard)}
 	if r.leader != nil {
 		summary.Header, summary.Doubt = r.machine.header, r.leader.confirmer.describeDoubt()
+		summary.LacksQuorumDisks = r.leader.confirmer.getRequiredConfirmation() == failover.ConfirmsDataLoss
 	}
 	return cloneMessage(summary)
 }

@@ -23,6 +23,8 @@ const methodListCopies = transport.MethodLossGuardListCopies
 // surveyTimeout bounds the wait for a node that does not answer.
 const surveyTimeout = 2 * time.Second
 
+const adviceDataLoss = "If the disks are lost, add --confirm-data-loss (confirm_data_loss=true); the envelopes of the lost steps can then be signed and sealed again"
+
 // Query selects the replicas that a node describes.
 type Query struct {
 	Shards []ids.Shard `json:"shards"`
@@ -121,7 +123,22 @@ func (e evidence) newRefusal(result assessment) error {
 		causes = append(causes, fmt.Sprintf("nodes %v do not answer", silentNodes))
 	}
 	return problem.Errorf(problem.InvalidTransition,
-		"%d shards, such as shard %d, may have acknowledged steps that no present copy has: %s. Start those nodes on their newest disks, and start site %s and the witness. "+
-			"If the disks are lost, add --confirm-data-loss (confirm_data_loss=true); the envelopes of the lost steps can then be signed and sealed again",
+		"%d shards, such as shard %d, may have acknowledged steps that no present copy has: %s. Start those nodes on their newest disks, and start site %s and the witness. "+adviceDataLoss,
 		len(result.endangeredShards), result.endangeredShards[0], strings.Join(causes, ", and "), e.site.GetPeer())
+}
+
+// CheckWaits fails with problem.InvalidTransition if one of a recovery's waits names the command for site with a higher confirmation than given.
+// The shards enforce the confirmation themselves, so this only spares the operator a timeout.
+func CheckWaits(site ids.Site, waits []string, given failover.OperatorConfirmation) error {
+	advice := map[failover.OperatorConfirmation]string{
+		failover.ConfirmsDataLoss: adviceDataLoss,
+		failover.ConfirmsNewestDisks: "If every node runs on the disk on which it last ran, as after a power loss, add --confirm-newest-disks (confirm_newest_disks=true). " +
+			"If machines were restored from snapshots and their newest disks are lost, add --confirm-data-loss (confirm_data_loss=true)",
+	}
+	for required := failover.ConfirmsDataLoss; required > given; required-- {
+		if index := slices.IndexFunc(waits, func(wait string) bool { return strings.Contains(wait, required.FormatCommand(site)) }); index >= 0 {
+			return problem.Errorf(problem.InvalidTransition, "%s. Nothing was given up. %s", waits[index], advice[required])
+		}
+	}
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/domain/storeapi"
 )
 
@@ -141,10 +142,22 @@ func CheckDeclaration(rawQuery string, checkDisks func() error) error {
 }
 
 // ParseRecoveryQuery returns the parameters of a request to recover a site.
-func ParseRecoveryQuery(rawQuery string) (site string, isLossConfirmed bool, err error) {
-	p := newQueryParser(rawQuery, "site", "confirm_data_loss")
-	isLossConfirmed = p.readBoolean("confirm_data_loss")
-	return p.values.Get("site"), isLossConfirmed, p.err
+func ParseRecoveryQuery(rawQuery string) (site string, confirmation failover.OperatorConfirmation, err error) {
+	p := newQueryParser(rawQuery, "site", "confirm_newest_disks", "confirm_data_loss")
+	if p.readBoolean("confirm_newest_disks") {
+		confirmation = failover.ConfirmsNewestDisks
+	}
+	if p.readBoolean("confirm_data_loss") {
+		confirmation = failover.ConfirmsDataLoss
+	}
+	return p.values.Get("site"), confirmation, p.err
+}
+
+// ParseConfirmationQuery returns the value of the boolean parameter name, which is the only one that the request may have.
+func ParseConfirmationQuery(rawQuery, name string) (isConfirmed bool, err error) {
+	p := newQueryParser(rawQuery, name)
+	isConfirmed = p.readBoolean(name)
+	return isConfirmed, p.err
 }
 
 func (p *queryParser) readBoolean(name string) bool {

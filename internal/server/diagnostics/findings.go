@@ -16,7 +16,7 @@ const minFreeDiskDivisor = 10
 const (
 	actionRestoreQuorum = "Start all nodes of the site, each on its newest disk, and until then send requests to the other site. If disks are lost for good, run 'serafin site recover %s'."
 	actionHaltedShard   = "Nothing was overwritten. Keep the logs of both sites, and run 'serafin site recover' for either."
-	actionShardInDoubt  = "If this lasts, follow \"Power loss\" or \"Restored site\" in the runbook."
+	actionShardInDoubt  = "If this lasts, follow \"Missing disks\", \"Power loss\" or \"Restored site\" in the runbook."
 	actionEmptyShard    = "Wait for the rebuild. If it does not start, the other site still lacks files of the lost disks: follow \"Destroyed site\" in the runbook."
 	actionConfirmDisk   = "None, if both sites run and reach the witness. Otherwise, only if the witness has the disk on which it last ran, run 'serafin witness confirm-disk'."
 	actionMissingDisks  = "If this lasts, follow \"Missing disks\" in the runbook: start each node on its disk, or run 'serafin site recover %s' if disks are lost for good."

@@ -69,6 +69,21 @@ func (r diskRecovery) FindRebuildCoverage(ctx context.Context, nodes []ids.NodeI
 	return coverage.FindRebuildLevels(ctx, r.transport, nodes, r.getPeerNodes(), shards)
 }
 
+func (r diskRecovery) CollectCoverage(ctx context.Context, shards []ids.Shard) failover.CoverageEvidence {
+	return coverage.CollectEvidence(ctx, r.transport, r.getPeerNodes(), shards)
+}
+
+func (r diskRecovery) GetDiskProof(id ids.Shard, closedDetachNumber uint64) failover.DiskProof {
+	isDamaged := func(replica quarantine.Replica) bool {
+		return replica.Group == multiraft.GroupID(id) && replica.IsDamaged
+	}
+	return r.evidence.GetDiskProof(id, closedDetachNumber, slices.ContainsFunc(r.quarantine.ListReplicas(), isDamaged))
+}
+
+func (r diskRecovery) IsAnchorComplete(id ids.Shard) bool { return r.evidence.IsAnchorComplete(id) }
+
+func (r diskRecovery) CompleteAnchor(id ids.Shard) bool { return r.evidence.CompleteAnchor(id) }
+
 // readDetachNumber includes the logged commands, because a replica without a majority cannot learn which are committed.
 func (r diskRecovery) readDetachNumber(id ids.Shard) uint64 {
 	reader := multiraft.NewReplicaReader(multiraft.NewKeyScanner(r.records), multiraft.GroupID(id))

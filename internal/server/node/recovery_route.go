@@ -10,6 +10,7 @@ import (
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/cluster/coverage"
 	"serafin.example/store/internal/cluster/sitemap"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/recovery/lossguard"
@@ -34,7 +35,7 @@ func (n *node) getRecoveryRoute() api.Route {
 	policies := api.Policies{http.MethodPost: {Audit: &api.Audit{Operation: "site_recover", IsBulk: true}}}
 	return api.Route{Pattern: "/v1/admin/site/recover", Access: api.AccessOperator, Policies: policies, Handlers: map[string]api.Handler{
 		http.MethodPost: func(writer http.ResponseWriter, request *http.Request) error {
-			site, isLossConfirmed, err := api.ParseRecoveryQuery(request.URL.RawQuery)
+			site, confirmation, err := api.ParseRecoveryQuery(request.URL.RawQuery)
 			if err != nil {
 				return err
 			}
@@ -42,20 +43,24 @@ func (n *node) getRecoveryRoute() api.Route {
 				return problem.Errorf(problem.InvalidRequest, "query parameter site is %.20q, but node %s belongs to site %s", site, n.process.Self, expected)
 			}
 			order := &sitemap.RecoveryRequest{}
-			if !isLossConfirmed {
-				if order, err = n.newLosslessRecoveryRequest(request.Context()); err != nil {
+			if confirmation != failover.ConfirmsDataLoss {
+				if order, err = n.newLosslessRecoveryRequest(request.Context(), confirmation); err != nil {
 					return err
 				}
 			}
-			return api.WriteJSON(writer, n.siteMap.RequestRecovery(request.Context(), order))
+			progress := n.siteMap.RequestRecovery(request.Context(), order)
+			if err := lossguard.CheckWaits(n.process.Self.GetSite(), progress.Waits, confirmation); err != nil {
+				return err
+			}
+			return api.WriteJSON(writer, progress)
 		},
 	}}
 }
 
 // newLosslessRecoveryRequest renews a running request without a new check, because the recovery replaces the groups that the check counts.
-func (n *node) newLosslessRecoveryRequest(ctx context.Context) (*sitemap.RecoveryRequest, error) {
+func (n *node) newLosslessRecoveryRequest(ctx context.Context, confirmation failover.OperatorConfirmation) (*sitemap.RecoveryRequest, error) {
 	isDisconnected := func(node uint32) bool { return !n.evidence.IsConnected(ids.NodeID(node)) }
-	if running := n.siteMap.GetRecoveryRequest(); running.GetIsLossless() && !slices.ContainsFunc(running.RequiredNodes, isDisconnected) {
+	if running := n.siteMap.GetRecoveryRequest(); running != nil && running.GetConfirmation() == confirmation && !slices.ContainsFunc(running.RequiredNodes, isDisconnected) {
 		return running, nil
 	}
 	requiredNodes, err := n.lossGuard.CheckRecovery(ctx)
@@ -63,7 +68,7 @@ func (n *node) newLosslessRecoveryRequest(ctx context.Context) (*sitemap.Recover
 		return nil, err
 	}
 	watchdog.ReportProgress(ctx)
-	order := &sitemap.RecoveryRequest{IsLossless: true}
+	order := &sitemap.RecoveryRequest{IsLossless: true, AreDisksNewest: confirmation == failover.ConfirmsNewestDisks}
 	for _, node := range requiredNodes {
 		order.RequiredNodes = append(order.RequiredNodes, uint32(node))
 	}

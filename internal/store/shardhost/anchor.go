@@ -2,8 +2,8 @@ package shardhost
 
 // shardAnchor caches what a replica has told the node's anchor, so that most flushes take no lock.
 type shardAnchor struct {
-	detachNumber              uint64
-	isLostDetachmentForgotten bool
+	detachNumber uint64
+	isComplete   bool
 }
 
 // updateAnchor precedes the Flush that acknowledges the applied commands.
@@ -13,7 +13,7 @@ func (r *hostedReplica) updateAnchor() {
 		r.anchor.detachNumber = number
 		tracker.RecordDetachment(r.shard, number)
 	}
-	if !r.anchor.isLostDetachmentForgotten && r.replica.HasAllOwnSteps() {
-		r.anchor.isLostDetachmentForgotten = tracker.ForgetLostDetachment(r.shard)
+	if !r.anchor.isComplete && r.replica.HasAllOwnSteps() {
+		r.anchor.isComplete = tracker.CompleteAnchor(r.shard)
 	}
 }

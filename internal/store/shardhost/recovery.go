@@ -9,8 +9,10 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/rollback"
+	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/cluster/witness"
 	"serafin.example/store/internal/domain/failover"
+	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -22,23 +24,42 @@ type RecoveryOptions struct {
 	Evidence    *rollback.Tracker
 	Declaration *PeerDeclaration
 	// ListSources returns the quarantined replicas of a shard on all live nodes of this site.
-	ListSources         func(context.Context, ids.Shard) ([]shard.Source, error)
-	RetireShard         func(ctx context.Context, id ids.Shard, generation uint64) error
-	IsRecoveryRequested func() bool
+	ListSources func(context.Context, ids.Shard) ([]shard.Source, error)
+	SiteMap     RecoverySiteMap
 }
 
-// IsShardConfirmed reports false if this node's replica of a shard may be an old copy. It must not be called
-// on the group's goroutine.
-func (h *Host) IsShardConfirmed(id ids.Shard) bool {
-	hosted, results := h.findReplica(id), make(chan bool, 1)
-	if hosted == nil || !hosted.group.Do(func() { results <- hosted.replica.IsConfirmed() }) {
-		return false
+// RecoverySiteMap is the part of sitemap.Manager with which the shards recover.
+type RecoverySiteMap interface {
+	RetireShard(ctx context.Context, id ids.Shard, generation uint64, isOutdated bool) error
+	IsRecoveryRequested() bool
+	GetOperatorConfirmation() failover.OperatorConfirmation
+	JudgeFormerVoters(ctx context.Context, id ids.Shard, status multiraft.GroupStatus, awaitsVoters bool) (failover.VoterWait, error)
+}
+
+// GetShardTrust judges this node's replica of a shard. It must not be called on the group's goroutine.
+func (h *Host) GetShardTrust(id ids.Shard) sitemap.ShardTrust {
+	hosted, results := h.findReplica(id), make(chan sitemap.ShardTrust, 1)
+	if hosted == nil || !hosted.group.Do(func() { results <- getTrust(hosted.replica) }) {
+		return sitemap.ShardUnconfirmed
 	}
 	select {
-	case isConfirmed := <-results:
-		return isConfirmed
+	case trust := <-results:
+		return trust
 	case <-hosted.closed:
-		return false
+		return sitemap.ShardUnconfirmed
+	}
+}
+
+func getTrust(replica *shard.Replica) sitemap.ShardTrust {
+	switch {
+	case !replica.IsConfirmed():
+		return sitemap.ShardUnconfirmed
+	case replica.AwaitsVoters():
+		return sitemap.ShardAwaitsVoters
+	case !replica.HasAllOwnSteps():
+		return sitemap.ShardIncomplete
+	default:
+		return sitemap.ShardComplete
 	}
 }
 
@@ -72,7 +93,11 @@ func (h *Host) ListRecoveryWaits(ctx context.Context) []string {
 func (r *hostedReplica) GetRestartEpoch() uint64 { return r.group.GetRestartEpoch() }
 
 func (r *hostedReplica) IsRecoveryRequested() bool {
-	return r.host.options.Recovery.IsRecoveryRequested()
+	return r.host.options.Recovery.SiteMap.IsRecoveryRequested()
+}
+
+func (r *hostedReplica) GetOperatorConfirmation() failover.OperatorConfirmation {
+	return r.host.options.Recovery.SiteMap.GetOperatorConfirmation()
 }
 
 func (r *hostedReplica) IsPeerDeclaredDestroyed() bool {
@@ -101,8 +126,9 @@ func (r *hostedReplica) RetireGroup() {
 		return
 	}
 	r.isRetiring = true
+	isOutdated := r.replica.IsOutdated()
 	r.runInBackground(func(ctx context.Context) func() {
-		if err := r.host.options.Recovery.RetireShard(ctx, r.shard, r.group.GetGeneration()); err != nil {
+		if err := r.host.options.Recovery.SiteMap.RetireShard(ctx, r.shard, r.group.GetGeneration(), isOutdated); err != nil {
 			slog.Warn("cannot retire the shard's replicas", "shard", r.shard, "error", err)
 		}
 		return func() { r.isRetiring = false }
@@ -110,14 +136,15 @@ func (r *hostedReplica) RetireGroup() {
 }
 
 func (r *hostedReplica) InspectGroup(done func(shard.GroupInspection, error)) {
+	awaitsVoters := r.replica.AwaitsVoters()
 	r.runInBackground(func(ctx context.Context) func() {
-		inspection, err := r.inspectGroup(ctx)
+		inspection, err := r.inspectGroup(ctx, awaitsVoters)
 		return func() { done(inspection, err) }
 	})
 }
 
 // inspectGroup lists the sources last, so that a replica which is quarantined meanwhile is among them.
-func (r *hostedReplica) inspectGroup(ctx context.Context) (shard.GroupInspection, error) {
+func (r *hostedReplica) inspectGroup(ctx context.Context, awaitsVoters bool) (shard.GroupInspection, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
 	status, err := r.group.GetStatus(ctx)
@@ -125,6 +152,10 @@ func (r *hostedReplica) inspectGroup(ctx context.Context) (shard.GroupInspection
 		return shard.GroupInspection{}, err
 	}
 	recovery := r.host.options.Recovery
+	voterWait, err := recovery.SiteMap.JudgeFormerVoters(ctx, r.shard, status, awaitsVoters)
+	if err != nil {
+		return shard.GroupInspection{}, err
+	}
 	sources, err := recovery.ListSources(ctx, r.shard)
 	voters := countVoters(status, sources, recovery.Evidence.GetDiskEvidence, r.host.options.Liveness.IsUp)
 	for _, voter := range status.Voters {
@@ -135,13 +166,15 @@ func (r *hostedReplica) inspectGroup(ctx context.Context) (shard.GroupInspection
 			}
 		}
 	}
-	hasPreviousRun, _ := recovery.Evidence.FindPreviousRun()
 	voters.IsProvenBySite = recovery.Evidence.IsProvenBySite()
 	voters.ComparedInQuarantine = countComparedSources(status, r.group.GetGeneration(), sources)
 	summary, downNodes := summarizeSources(sources)
+	if index := slices.IndexFunc(downNodes, func(node ids.NodeID) bool { return slices.Contains(voterWait.ProvenNodes, node) }); index >= 0 {
+		err = fmt.Errorf("node %s has failed between the queries for its proof and for its quarantine", downNodes[index])
+	}
 	return shard.GroupInspection{
 		Voters: voters, Sources: summary, DownNodes: downNodes,
-		LostDetachNumber: recovery.Evidence.GetLostDetachNumber(r.shard), IsPastUnknown: hasPreviousRun && recovery.Evidence.IsPastUnknown(),
+		LostDetachNumber: recovery.Evidence.GetLostDetachNumber(r.shard), VoterWait: voterWait,
 		FollowsDeclaration: status.RestartEpoch == 0 && r.host.options.GetMap().FollowsDeclaration(r.shard, r.group.GetGeneration()),
 	}, err
 }

@@ -102,6 +102,13 @@ func (p *process) IsRecoveryRequested() bool {
 	return p.disks.isRestored && p.now >= p.disks.recoveryTime
 }
 
+func (p *process) GetOperatorConfirmation() failover.OperatorConfirmation {
+	if p.IsRecoveryRequested() {
+		return failover.ConfirmsDataLoss
+	}
+	return failover.ConfirmsNothing
+}
+
 func (p *process) IsPeerDeclaredDestroyed() bool { return false }
 
 func (p *process) RetireGroup() {

@@ -41,6 +41,7 @@ const (
 	actionDeclarePeerDestroyed
 	actionFlush
 	actionLosePeer
+	actionReplaceVoter
 	actionKindCount
 )
 
@@ -49,7 +50,7 @@ var actionDescriptions = [actionKindCount]string{
 	"copies its disks", "", "goes on without its missing disk", "gets its missing disk back", "runs site recover", "heals with its peer",
 	"ingests an entry", "accepts a confirmation", "commits a solo grant", "attaches", "transfers the peer's envelopes back", "runs a round of variant",
 	"commits its trust", "holds envelopes for the peer", "adopts the witness's numbers", "is seeded", "merges envelope", "lets the peer merge envelope",
-	"releases a source", "stops the node of a source", "declares its peer destroyed", "stores its header", "finds its peer gone",
+	"releases a source", "stops the node of a source", "declares its peer destroyed", "stores its header", "finds its peer gone", "replaces its missing voter",
 }
 
 // grantFromPeer is the argument of actionGetGrant for a grant without the witness.
@@ -88,13 +89,15 @@ type model struct {
 	voterCounts [2]int
 	// restoresWholeMachines allows only power losses, and restores of one site's machines that no counter shows.
 	restoresWholeMachines bool
+	// hasExactProofs lets lost disks pass whenever they had no last copy of a private step. The wait for them then hides no defect of another rule.
+	hasExactProofs bool
 	// prefix precedes each walk, which concentrates the search on the states that follow it.
 	prefix []action
 }
 
 func (m model) NewInitialState() *world {
 	w := &world{mutation: m.mutation, voterCounts: m.voterCounts, hasAnchors: m.hasAnchors, damagesQuarantinedDisks: m.damagesQuarantinedDisks, damageDestroysTerms: m.damageDestroysTerms, remaining: m.budget}
-	w.abandonsCreates = m.abandonsCreates
+	w.abandonsCreates, w.hasExactProofs = m.abandonsCreates, m.hasExactProofs
 	w.restoresWholeMachines = m.restoresWholeMachines
 	first := &crosssite.State{}
 	for id, protocol := range []*crosssite.State{first, first.ReplacePeer(&crosssite.Sources{})} {
@@ -151,7 +154,10 @@ func (w *world) listActions(actions []action) []action {
 		addIf(w.remaining.sourceStops > 0 && s.canStopSourceNode(), actionStopSourceNode, 0)
 		addIf(w.remaining.declarations > 0 && w.canDeclarePeerDestroyed(s), actionDeclarePeerDestroyed, 0)
 		addIf(s.missingDisk != nil, actionReturnDisk, 0)
-		addIf(!s.isRecoveryRequested && (s.awaitsDisk || s.lostDetachNumber != 0 || s.isRunning() && (s.protocol.MayLackOwnSteps() || s.protocol.HasDoubtedBirths())), actionRequestRecovery, 0)
+		addIf(w.remaining.replacements > 0 && s.canReplaceVoter(), actionReplaceVoter, 0)
+		isWaiting := s.awaitsDisk || s.lostDetachNumber != 0 || s.isRunning() && (s.protocol.MayLackOwnSteps() || s.protocol.HasDoubtedBirths())
+		addIf(isWaiting && !s.isLossConfirmed, actionRequestRecovery, 0)
+		addIf(isWaiting && !s.isRecoveryRequested && w.canRecoverWithoutConfirmation(s), actionRequestRecovery, requestWithoutConfirmation)
 		if addIf(s.isEmpty() && w.canSeed(s), actionSeed, 0); s.isRunning() {
 			w.listLocalActions(s, addIf)
 			w.listRecoveryActions(s, addIf)
@@ -227,8 +233,9 @@ func (w *world) applyAction(a action) {
 		w.applyRecoveryAction(s, a)
 	}
 	w.updateAnchors()
+	s.forgetFormerVoters()
 	w.observeClients()
-	w.violation = cmp.Or(w.violation, w.checkReleasedCreates())
+	w.violation = cmp.Or(w.violation, w.checkReleasedCreates(), w.checkUnconfirmedLoss())
 }
 
 func (w *world) applyProtocolAction(s *site, a action) (isApplied bool) {
@@ -294,7 +301,14 @@ func (w *world) applyRecoveryAction(s *site, a action) {
 	case actionReturnDisk:
 		w.returnDisk(s)
 	case actionRequestRecovery:
-		w.requestRecovery(s)
+		if a.argument == requestWithoutConfirmation {
+			s.isRecoveryRequested, s.awaitsDisk = true, false
+		} else {
+			w.requestRecovery(s)
+		}
+	case actionReplaceVoter:
+		w.remaining.replacements--
+		s.isVoterReplaced = true
 	case actionCompare:
 		w.runRound(s, a.argument)
 	case actionCommitDecision:

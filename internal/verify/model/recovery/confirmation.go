@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/records/crosssite"
 )
 
@@ -110,7 +111,8 @@ func (w *world) askPeer(s *site, voters crosssite.VoterCounts) crosssite.PeerAns
 		if w.mutation != retiredGroupIsDeleted {
 			w.addSource(s, source{group: s.group})
 		}
-		s.group, s.hasRetired = nil, true
+		s.group, s.hasRetired, s.formerVoters.isRecorded = nil, true, true
+		s.formerVoters.isRestoreUnobserved = s.formerVoters.isRestoreUnobserved && w.mutation == outdatedDiskIsUnrefuted
 		return crosssite.PeerAwaited
 	case peer.HasDefect() || p.IsObsolete(peer.NewConfirmation()):
 		return crosssite.PeerReplaceable
@@ -152,7 +154,7 @@ func (w *world) judgeGrants(s *site, answer crosssite.PeerAnswer, variant uint8)
 // witness is the sole observer, or the machines were restored whole from a copy that could make steps final alone.
 func (w *world) countVoters(s *site, variant uint8) crosssite.VoterCounts {
 	counts := crosssite.VoterCounts{Total: cmp.Or(w.voterCounts[s.id], 3)}
-	if s.missingDisk != nil && w.mutation != missingVoterIsIgnored {
+	if s.missingDisk != nil && !s.isVoterReplaced && w.mutation != missingVoterIsIgnored {
 		counts.Missing, counts.Down = (counts.Total-1)/2, (counts.Total-1)/2
 	}
 	isComparedByWitness := variant&isStopUnobserved != 0 && (variant&isPeerSilent != 0 || !w.getPeer(s).isRunning())
@@ -193,22 +195,32 @@ func (w *world) runRound(s *site, variant uint8) {
 		variant = variant&^areCountersUnknown | areMachinesRebooted
 	}
 	answer, voters := crosssite.PeerSilent, w.countVoters(s, variant)
+	if s.isOld && voters.Compared > 0 {
+		w.acceptUnobservedRestore(s)
+	} else if voters.Behind > 0 {
+		s.formerVoters.isRestoreUnobserved = false
+	}
 	if variant&isPeerSilent == 0 && !w.getPeer(s).awaitsDisk {
 		if answer = w.askPeer(s, voters); s.group == nil {
 			return
 		}
 	}
 	r := s.protocol.Recovery
-	isHeldNodeDown := s.downSource != nil && !s.isRecoveryRequested && slices.Contains(r.SourceNodes, uint32(s.downSource.node))
+	isHeldNodeDown := s.downSource != nil && !s.isLossConfirmed && slices.Contains(r.SourceNodes, uint32(s.downSource.node))
 	switch sources := s.summarizeSources(isHeldNodeDown && w.mutation != holdIgnoresDownNode); {
 	case r.Trust != crosssite.Trust_TRUST_CONFIRMED:
+		required := failover.ConfirmsNothing
+		if s.formerVoters.isRecorded || s.protocol.AwaitsVoters() {
+			required = w.findRequiredConfirmation(s)
+		}
 		w.adoptFindings(s, sources.Nodes, crosssite.Findings{
+			Confirmation: w.getConfirmation(s), RequiredConfirmation: required,
 			Peer: answer, Grant: w.judgeGrants(s, answer, variant), Voters: voters,
 			MayLackBacklog:    answer != crosssite.PeerSilent && w.mayLackBacklog(s, voters) && w.mutation != trustIgnoresAnchor,
 			IsDeclarationOld:  !s.hasDeclared && w.mutation != oldDeclarationIsTrusted,
 			HasPendingSources: sources.IsPending, IsRecoveryRequested: s.isRecoveryRequested, Homes: w.findHomeEvidence(s, answer, variant),
 		})
-	case !sources.IsPending && s.isRecoveryRequested && len(r.OwnDoubts) > 0:
+	case !sources.IsPending && w.getConfirmation(s) != failover.ConfirmsNothing && len(r.OwnDoubts) > 0:
 		w.reportLoss(s)
 		w.isRollbackUnnoticed = w.isRollbackUnnoticed || s.wasRestored
 		w.applyChange(s, &crosssite.RecoveryChange{EndsDoubts: true})

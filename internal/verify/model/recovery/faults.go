@@ -50,7 +50,17 @@ func (w *world) injectFault(s *site, injected fault) {
 	if s.hasDeclared = false; injected != faultPowerLoss {
 		s.lostDetachNumber = max(s.lostDetachNumber, s.backlogDetachNumber)
 	}
-	switch s.isRecoveryRequested = false; injected {
+	if s.missingDisk == s.group {
+		s.formerVotersOfMissingDisk = s.formerVoters
+	}
+	switch injected {
+	case faultPowerLoss:
+	case faultAllDisksOld, faultAllDisksEmpty, faultTwoDisksEmptyOneDamaged:
+		w.loseDisks(s, modelQuorumSize+1)
+	default:
+		w.loseDisks(s, modelQuorumSize)
+	}
+	switch s.isRecoveryRequested, s.isLossConfirmed = false, false; injected {
 	case faultPowerLoss:
 		w.startRun(s)
 	case faultAllDisksOld, faultTwoDisksOld, faultTwoDisksOldOneQuarantined:
@@ -62,7 +72,7 @@ func (w *world) injectFault(s *site, injected fault) {
 		s.group, s.isOld, s.wasRestored = s.backup.cloneGroup(), true, true
 		w.startRun(s)
 	default:
-		s.group = nil
+		s.group, s.formerVoters.isRecorded = nil, true
 	}
 	if injected != faultPowerLoss {
 		w.releasedCreates = 0
@@ -139,9 +149,9 @@ func (w *world) canWaiveDisk(s *site) bool {
 	return isGivenUp || !w.mayHaveGrant(s, p, waiverIgnoresPeerGrant) || w.mutation == waiverIgnoresGrants
 }
 
-// exposePrivateSteps runs when s is seeded. No grant protects the private steps of its missing disk.
+// exposePrivateSteps runs when s is seeded. Only a confirmed loss can have given up the private steps of its missing disk.
 func (w *world) exposePrivateSteps(s *site) {
-	if s.missingDisk == nil {
+	if s.missingDisk == nil || !w.wasLossConfirmed {
 		return
 	}
 	if w.isLossReported {
@@ -161,23 +171,23 @@ func (w *world) exposePrivateSteps(s *site) {
 func (w *world) returnDisk(s *site) {
 	switch {
 	case s.awaitsDisk:
-		s.group, s.awaitsDisk = s.missingDisk.cloneGroup(), false
+		s.group, s.awaitsDisk, s.formerVoters = s.missingDisk.cloneGroup(), false, s.formerVotersOfMissingDisk
 		w.startRun(s)
 	case s.downSource != nil:
 		w.addSource(s, *s.downSource)
 	default:
 		w.addSource(s, source{group: s.missingDisk})
 	}
-	s.missingDisk, s.downSource = nil, nil
+	s.missingDisk, s.downSource, s.isVoterReplaced = nil, nil, false
 }
 
 // requestRecovery takes the operator's word that the missing disk will not return. A source may return nevertheless.
 func (w *world) requestRecovery(s *site) {
-	if s.isRecoveryRequested = true; s.downSource != nil {
+	if s.isRecoveryRequested, s.isLossConfirmed, w.wasLossConfirmed = true, true, true; s.downSource != nil {
 		w.unprotected |= s.missingDisk.getStoredSteps()
 		w.majorFaultCount++
 		return
 	}
-	s.missingDisk, s.awaitsDisk = nil, false
+	s.missingDisk, s.awaitsDisk, s.isVoterReplaced = nil, false, false
 	w.forgetDestroyedSteps()
 }

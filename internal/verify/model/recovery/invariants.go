@@ -64,7 +64,7 @@ func (w *world) healShard() {
 		if s := &w.sites[index]; s.missingDisk != nil {
 			w.returnDisk(s)
 		}
-		w.sites[index].isRecoveryRequested = true
+		w.sites[index].isRecoveryRequested, w.sites[index].isLossConfirmed, w.wasLossConfirmed = true, true, true
 	}
 	var actions []action
 	for roundIndex := 0; roundIndex < maxHealingRoundCount && w.checkProgress() != nil; roundIndex++ {
@@ -148,7 +148,7 @@ func (w *world) checkRestoredCreate(s *site, index int) error {
 
 // checkLossReport checks invariant 7.
 func (w *world) checkLossReport() error {
-	if lost := w.everShown & w.publicSteps &^ w.sites[ids.SiteA].getStoredSteps(); lost != 0 && !w.isLossReported {
+	if lost := w.everShown &^ w.untracedSteps &^ w.declaredSteps &^ w.sites[ids.SiteA].getStoredSteps(); lost != 0 && !w.isLossReported {
 		return fmt.Errorf("7: after healing, steps %b are lost, and no loss was reported", lost)
 	}
 	return nil

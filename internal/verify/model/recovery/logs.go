@@ -78,10 +78,9 @@ func (w *world) appendStep(s *site, index int) {
 		w.getPeer(s).lease = lease{}
 	}
 	isShared := parent != 0 && !s.protocol.IsPrivate(s.envelopes[index].birth)
-	if isShared || w.hasAnchors {
-		w.publicSteps |= 1 << w.stepCount
-	}
-	if isShared && isDetached {
+	if !isShared {
+		w.privateSteps |= 1 << w.stepCount
+	} else if isDetached {
 		s.grantedSteps |= 1 << w.stepCount
 	}
 	birth := crosssite.Birth{Origin: s.id, Position: s.protocol.AppendEntry()}

@@ -101,6 +101,11 @@ const (
 	doubtExemptsNoEnvelope  mutation = "doubt-exempts-no-envelope"
 	voidedStepIsNotRetained mutation = "voided-step-is-not-retained"
 
+	replacedVoterIsForgotten mutation = "replaced-voter-is-forgotten"
+	lostDiskIsForgotten      mutation = "lost-disk-is-forgotten"
+	outdatedDiskIsUnrefuted  mutation = "outdated-disk-is-unrefuted"
+	requestIsConfirmation    mutation = "request-is-confirmation"
+
 	keptCreateIsReleased           mutation = "kept-create-is-released"
 	mirroredCreateIsReleased       mutation = "mirrored-create-is-released"
 	doubtfulTakeoverReleasesCreate mutation = "doubtful-takeover-releases-create"

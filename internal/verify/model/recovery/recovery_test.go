@@ -13,7 +13,7 @@ import (
 func newBudget(faultCount, staleVerdictCount int) budget {
 	return budget{
 		creates: maxEnvelopeCount, steps: 12, detaches: 5, takeovers: 2, transfers: 1,
-		faults: faultCount, sourceStops: 2, declarations: 1, staleVerdicts: staleVerdictCount,
+		faults: faultCount, sourceStops: 2, declarations: 1, staleVerdicts: staleVerdictCount, replacements: 2,
 	}
 }
 
@@ -53,13 +53,14 @@ var scenarios = []struct {
 	model     model
 	mutations []mutation
 }{
-	{"1 fault", model{budget: newBudget(1, 0)}, nil},
+	{"1 fault", model{budget: newBudget(1, 0)}, []mutation{replacedVoterIsForgotten, lostDiskIsForgotten, requestIsConfirmation}},
 	{"withdrawn create", withdrawnCreate, nil},
-	{"2 faults", model{budget: newBudget(2, 0)}, mutations},
+	{"2 faults", model{budget: newBudget(2, 0)}, nil},
+	{"2 faults and exact proofs", model{budget: newBudget(2, 0), hasExactProofs: true}, mutations},
 	{"3 faults", model{budget: newBudget(3, 0)}, []mutation{revokedTakeoverIsKept}},
 	{"3 and 5 voters", model{budget: newBudget(3, 0), voterCounts: [2]int{3, 5}}, nil},
 	{"4 and 5 voters", model{budget: newBudget(2, 4), voterCounts: [2]int{4, 5}}, nil},
-	{"rollback", model{budget: newBudget(2, 4)}, rollbackMutations},
+	{"rollback", model{budget: newBudget(2, 4)}, append(rollbackMutations, outdatedDiskIsUnrefuted)},
 	{"abandoned creates", model{budget: newBudget(2, 0), abandonsCreates: true}, []mutation{keptCreateIsReleased, mirroredCreateIsReleased, doubtfulTakeoverReleasesCreate}},
 	{"whole machines", model{budget: newBudget(2, 0), restoresWholeMachines: true}, []mutation{peerDoubtIsIgnored, doubtIgnoresTakeover, doubtIgnoresTransfer}},
 	{"copied in a cut", copiedInCut, []mutation{doubtIgnoresCut}},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/failover"
 	"serafin.example/store/internal/records/crosssite"
 	"serafin.example/store/internal/records/shard"
 )
@@ -66,7 +67,8 @@ func (w *world) newInitialHash() uint64 {
 
 func (w *world) replaceGroup(s *site, protocol *crosssite.State) {
 	s.group, s.lease, s.decided, s.isOld = &group{protocol: protocol, idEpoch: w.newID(), initialHash: w.newInitialHash()}, lease{}, nil, false
-	if s.hasRetired = false; s.downSource != nil {
+	isVoterDown := s.downSource != nil && !s.isVoterReplaced
+	if s.hasRetired = false; isVoterDown || w.findRequiredConfirmation(s) != failover.ConfirmsNothing {
 		w.applyChange(s, &crosssite.RecoveryChange{Trust: new(crosssite.Trust_TRUST_PARTIAL)})
 	}
 }
@@ -121,6 +123,8 @@ func (w *world) declarePeerDestroyed(s *site) {
 		w.majorFaultCount++
 	}
 	w.revivedSteps |= s.getStoredSteps() &^ w.everShown
+	w.wasLossConfirmed, peer.formerVoters = true, formerVoters{}
+	w.declaredSteps |= w.everShown & w.privateSteps &^ s.getStoredSteps()
 	if s.hasDeclared, peer.awaitsDisk = true, false; s.group == nil {
 		w.exposePrivateSteps(s)
 		w.startShard(s, nil)
@@ -132,8 +136,6 @@ func (w *world) declarePeerDestroyed(s *site) {
 	if len(s.protocol.Recovery.PeerDoubts) > 0 {
 		w.reportLoss(s)
 	}
-	// The declaration hides the anchors of the peer, and the operator has confirmed the loss.
-	w.isLossReported = w.isLossReported || peer.lostDetachNumber > s.protocol.Closed
 	w.mergeRetainedSteps(s)
 	w.forgetRevokedTakeovers(s)
 	wasMirrorOpen := s.protocol.IsMirrorOpen

@@ -197,8 +197,12 @@ type site struct {
 	// downSource is set if missingDisk is already in quarantine.
 	downSource *source
 	// isOld is set from a restart on a backup until the group is confirmed or replaced. wasRestored stays set.
-	isOld, wasRestored  bool
-	isRecoveryRequested bool
+	isOld, wasRestored                   bool
+	isRecoveryRequested, isLossConfirmed bool
+	// isVoterReplaced means that the node of missingDisk is no voter.
+	isVoterReplaced bool
+	// formerVotersOfMissingDisk is formerVoters at the time of the last fault.
+	formerVoters, formerVotersOfMissingDisk formerVoters
 	// wasRestoredToBeforeCut means that a backup did not show the cut in which its site was restored.
 	wasRestoredToBeforeCut bool
 	// grantedSteps were final only by a grant of this site.
@@ -216,13 +220,13 @@ func (s *site) isRunning() bool { return s.group != nil && !s.awaitsDisk }
 func (s *site) isEmpty() bool { return s.group == nil && !s.awaitsDisk }
 
 // budget counts the bounded events.
-type budget struct{ creates, steps, detaches, takeovers, transfers, faults, sourceStops, declarations, staleVerdicts int }
+type budget struct{ creates, steps, detaches, takeovers, transfers, faults, sourceStops, declarations, staleVerdicts, replacements int }
 
 type world struct {
 	voterCounts                                              [2]int
 	mutation                                                 mutation
 	hasAnchors, damagesQuarantinedDisks, damageDestroysTerms bool
-	abandonsCreates, restoresWholeMachines                   bool
+	abandonsCreates, restoresWholeMachines, hasExactProofs   bool
 	sites                                                    [2]site
 	// These are the witness's numbers.
 	granted, takeover, barredBy, unboundedTakeover [2]uint64
@@ -240,8 +244,10 @@ type world struct {
 	acknowledged [maxEnvelopeCount]stepSet
 	// unprotected holds the steps of missing disks that nothing can tell the shard of. They are merged when the disk returns.
 	unprotected stepSet
-	// everShown never loses a step. Of publicSteps the peer, the witness or an anchor knows.
-	everShown, publicSteps, voidedCreates stepSet
+	// everShown never loses a step. privateSteps needed no grant.
+	everShown, privateSteps, voidedCreates stepSet
+	// untracedSteps were lost in a restore of all voters that no counter shows, and declaredSteps are the private steps of a site that was declared destroyed.
+	untracedSteps, declaredSteps stepSet
 	// revivedSteps were merged, or made final by a declaration, before any client saw them.
 	revivedSteps stepSet
 	// releasedCreates holds the abandoned creates whose keys a lookup may have reported as free since the last loss of disks or of a group.
@@ -249,10 +255,10 @@ type world struct {
 	// majorFaultCount counts the events that destroy or hide evidence. A fault of a single disk is none.
 	majorFaultCount int
 	// isRollbackUnnoticed means that `serafin site recover` may have confirmed old disks.
-	isRollbackUnnoticed bool
-	isLossReported      bool
-	isHealed            bool
-	violation           error
+	isRollbackUnnoticed              bool
+	isLossReported, wasLossConfirmed bool
+	isHealed                         bool
+	violation                        error
 }
 
 func (w *world) getPeer(s *site) *site { return &w.sites[s.id.GetPeer()] }

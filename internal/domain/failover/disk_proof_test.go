@@ -1,0 +1,27 @@
+package failover
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRequiredConfirmationCoversEveryQuorum(t *testing.T) {
+	for name, test := range map[string]struct {
+		proofs     []DiskProof
+		quorumSize int
+		expected   OperatorConfirmation
+	}{
+		"one dead machine":                  {[]DiskProof{ProofPending, ProofComplete, ProofComplete}, 2, ConfirmsNothing},
+		"two dead machines":                 {[]DiskProof{ProofPending, ProofPending, ProofComplete}, 2, ConfirmsDataLoss},
+		"two dead machines of five":         {[]DiskProof{ProofPending, ProofPending, ProofComplete, ProofComplete, ProofComplete}, 3, ConfirmsNothing},
+		"a dead and a restored machine":     {[]DiskProof{ProofPending, ProofDiskLost, ProofComplete}, 2, ConfirmsDataLoss},
+		"two replaced machines":             {[]DiskProof{ProofDiskLost, ProofDiskLost, ProofComplete}, 2, ConfirmsDataLoss},
+		"a power loss":                      {[]DiskProof{ProofUnrefuted, ProofUnrefuted, ProofUnrefuted}, 2, ConfirmsNothing},
+		"a power loss and a dead machine":   {[]DiskProof{ProofPending, ProofUnrefuted, ProofUnrefuted}, 2, ConfirmsNewestDisks},
+		"a power loss and a replaced disk":  {[]DiskProof{ProofDiskLost, ProofUnrefuted, ProofUnrefuted}, 2, ConfirmsNothing},
+		"two unproven nodes of a bootstrap": {[]DiskProof{ProofDiskLost, ProofPending, ProofComplete, ProofComplete, ProofComplete}, 2, ConfirmsDataLoss},
+	} {
+		require.Equal(t, test.expected, DecideRequiredConfirmation(test.proofs, test.quorumSize), name)
+	}
+}
