@@ -25,10 +25,11 @@ import (
 	"serafin.example/store/test/testcluster"
 )
 
-// releaseCommits has releases 0.1 and 0.2, by the highest cluster version that they support.
+// releaseCommits has releases 0.1 to 0.3, by the highest cluster version that they support.
 var releaseCommits = map[clusterversion.Version]string{
-	clusterversion.Initial:    "05315de",
-	clusterversion.FinalRules: "04f48ff",
+	clusterversion.Initial:       "05315de",
+	clusterversion.FinalRules:    "04f48ff",
+	clusterversion.ExtendedRules: "d58896e5",
 }
 
 // upgradeFixture is a cluster that an earlier release has initialized and started.

@@ -19,6 +19,7 @@ import (
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/domain/archiveapi"
+	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
 
@@ -188,4 +189,17 @@ func TestAttachRefusesAReadOnlyCopy(t *testing.T) {
 		require.ErrorContains(t, f.attachArchive("b", archiveapi.AttachRequest{Location: movedLocation}), "node b2 fails: the archive must be writable")
 		require.Equal(t, objects, copied.CopyObjects())
 	}, withArchiveAfter(0), withOneShard)
+}
+
+// With over 64 shards, an idle one exchanges no report with its peer.
+func TestPeerKnowsOfAMoveOnceAnIdleSiteIsInSync(t *testing.T) {
+	runArchiverTest(t, func(t *testing.T, f *archiverFixture) {
+		f.finishEnvelopes(1)
+		f.waitUntilArchived("a", "b")
+		time.Sleep(20 * time.Second)
+		f.moveArchiveOfB()
+		f.WaitForState("b", client.StateInSync)
+		f.InjectFaults("wipe b", "start b")
+		require.Nil(t, f.requireAwaitedArchiveAtB().Attachment)
+	}, withArchiveAfter(0), scenario.WithoutCleanup, func(options *testcluster.Options) { options.ShardCount = 65 })
 }

@@ -74,6 +74,11 @@ func (h *Header) isNewPeerArchive(reported ArchiveIdentity) bool {
 	return reported.ID != 0 && reported != known && !reported.IsOutdatedCopyOf(known)
 }
 
+// HasMissedMove reports whether the group remembers an earlier location of the archive of peer. Either may be nil.
+func (h *Header) HasMissedMove(peer *Header) bool {
+	return newArchiveIdentity(h.GetPeerArchiveId(), h.GetPeerArchiveGeneration()).IsOutdatedCopyOf(peer.getReportedArchive())
+}
+
 // releaseFormerArchive ends the wait for the former archive once nothing is owed, and the group has adopted that or another one.
 // A group without Header.FormerArchiveGeneration, as below cluster version 6, needs no adoption.
 func (h *Header) releaseFormerArchive() {
@@ -123,8 +128,12 @@ func (l *leader) recordArchiveIdentities() {
 	if hasGenerations {
 		reported = newArchiveIdentity(reported.ID, report.GetArchiveGeneration())
 	}
+	remembered := newArchiveIdentity(report.GetPeerArchiveId(), report.GetPeerArchiveGeneration())
+	if own := header.getReportedArchive(); hasGenerations && own.ID != 0 && own != remembered {
+		l.lease.lastUseTime = l.now // An idle shard sends no report.
+	}
 	var change *ArchiveChange
-	switch remembered := newArchiveIdentity(report.GetPeerArchiveId(), report.GetPeerArchiveGeneration()); {
+	switch {
 	case header.isNewPeerArchive(reported) && l.machine.isVersionActive(clusterversion.ExtendedRules):
 		change = &ArchiveChange{PeerArchiveId: reported.ID, PeerArchiveGeneration: reported.EncodeGeneration()}
 	// The last report of a destroyed peer must not undo `serafin archive confirm-loss`.

@@ -185,7 +185,7 @@ func (s *Service) startTasks() {
 		_ = s.options.Shards.PeekShard(id, func(rows shard.Reader) {
 			header := shard.ReadHeader(rows)
 			for index, next := range tasks {
-				isAdopted := header.GetArchive().GetArchiveId() == current.archive.ID
+				isAdopted := !current.needsAdoption(header.GetArchive())
 				if header.GetProtocol() != nil && (index == 0 || isAdopted) && next.hasWork(current, rows, header.Archive) {
 					isActive[taskKey{id, next.name}] = true
 					current.startTask(next)

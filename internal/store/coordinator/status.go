@@ -79,6 +79,7 @@ func computeStatus(local, peer *Summary, shardCount int) storeapi.Status {
 		addShardStatus(&status, own, other)
 		owedCount := own.GetOwed().GetRecordCount() + other.GetOwed().GetRecordCount()
 		isInSync = isInSync && isMirroredLive(own, other) && isMirroredLive(other, own) && owedCount == 0 && localShards[index].IsSettled() && peerShards[index].IsSettled()
+		isInSync = isInSync && !own.HasMissedMove(other) && !other.HasMissedMove(own)
 	}
 	switch {
 	case peer == nil:
