@@ -56,7 +56,7 @@ With the history check `holds`, 80 random fault schedules in virtual time, three
 - A purge first left the names of released holds behind. The linter found the unused function, and no test did. One does now.
 - `PUT .../holds/a%2Fb` stored the name undecoded, because the HTTP server does not decode a path with an encoded slash. It is now refused.
 
-## Limits
+## Limits of release 0.3
 
 - A revision is the agreed time, or one more than the highest that its writer has seen. Clocks matter only if a shard has forgotten a release and a merge brings it back: that release must not be dated after a new placement.
 - A policy keeps 256 released entries. A merge with a copy from before a dropped release makes that hold active again.
@@ -73,3 +73,20 @@ With the history check `holds`, 80 random fault schedules in virtual time, three
 
 So nothing is shown that is not at both sites, and a site answers a read by itself once its own changes are confirmed.
 A former home with a change of its own forwards the read, because the new home may have ordered a purge before that change arrived.
+
+## Placements from cluster version 6
+
+The first two limits above were bugs ([GL8](bugs/old-release-ends-newer-hold.md), [GL9](bugs/damaged-disk-revives-released-hold.md)), and a repeated placement was a third ([GH4](bugs/repeated-placement-revives-hold.md)).
+All came from identifying a placement by a time. Only the last option was built.
+
+| Option | Defect |
+| --- | --- |
+| The first node chooses the revision | Two histories still compare by their clocks. |
+| A random id per placement, and a release lists ids | A job that places its holds again every day grows the policy until it refuses holds. |
+| A counter per shard or per run of a shard | A repeat gets a new number at another home, and a tenant's policy has no single shard. |
+| **Per name and writer, the latest sequence number and the latest that a release has read** | An entry of about 17 bytes for each start of a node that placed the name |
+
+A writer is one run of the node that receives the request, with a random id. It numbers its placements in the order of their arrival. So a release that has read number n ends only requests that had arrived before that read,
+in whichever history they were applied. Both numbers merge by maximum, as before. All placements of release 0.3 belong to writer 0, with their revisions as numbers.
+
+The revision of a name remains, as the condition of a request. With `released_revision` it also summarizes the placements, so a backup command of release 0.3 still stores the right holds.
