@@ -248,12 +248,37 @@ func TestDeletedFormerBranchIsReportedAfterItsEnvelopeChanges(t *testing.T) {
 		f.deleteObjects(formerKey)
 		require.NoError(t, viewAndBackUp(backup.RunOptions{}))
 		require.ErrorContains(t, f.verifyRepository(), formerKey)
+		report, err := f.newSession(nil).ExportEnvelopes(ctx, backup.ExportOptions{OutputPath: t.TempDir(), SkipsDamage: true})
+		require.ErrorContains(t, err, formerKey)
+		require.EqualValues(t, 1, report.Counts[backup.OutcomeExported], "the current branch is intact")
 		require.Error(t, viewAndBackUp(backup.RunOptions{IsFull: true}))
 		require.Contains(t, notes.String(), "it is missing; the cluster cannot replace it")
 		require.ErrorContains(t, f.verifyRepository(), formerKey)
 		require.Error(t, viewAndBackUp(backup.RunOptions{IsRepair: true}))
 		require.Contains(t, notes.String(), "not reported again")
 		require.NoError(t, f.verifyRepository())
+	}, withOneShard)
+}
+
+func TestMissingSealKeyOrPurgedBundleCostsNothingElse(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		f, ctx, target := newBackupFixture(t), t.Context(), startNewCluster(t, s.Cluster)
+		purged := completeLeases(t, s.Cluster, 2)[0]
+		f.runBackup(s.Cluster)
+		f.deleteObjects(f.findEnvelopeObjectKeys(purged.id)...)
+		purgeTime := time.Now()
+		require.NoError(t, s.NewClient().PurgeEnvelope(ctx, purged.id))
+		f.runBackup(s.Cluster)
+		f.deleteObjects(f.findObjectKeys("seal-keys/")...)
+
+		// A tombstone would refuse the bundle for good, should that be found again.
+		for index, selection := range []backup.Selection{{PurgedSince: purgeTime}, {}} {
+			_, err := f.restoreInto(target, backup.RestoreOptions{Selection: selection, SkipsDamage: true})
+			require.ErrorIs(t, err, repository.ErrDamaged)
+			requireRestored(t, target.NewClient(), readAllRecords(t, s.NewClient())...)
+			_, err = target.NewClient().GetEnvelope(ctx, purged.id)
+			requireErrorCode(t, err, []client.Code{client.CodeNotFound, client.CodePurged}[index])
+		}
 	}, withOneShard)
 }
 

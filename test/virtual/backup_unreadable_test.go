@@ -49,7 +49,7 @@ func TestUnreadableObjectCostsOnlyWhatItHoldsAndIsNotGivenUp(t *testing.T) {
 			switch exportedCount := report.Counts[backup.OutcomeExported]; {
 			case slices.ContainsFunc(leases, func(stored lease) bool { return slices.Contains(f.findEnvelopeObjectKeys(stored.id), key) }):
 				require.EqualValues(t, 2, exportedCount, key)
-			case !strings.HasPrefix(key, "seal-keys/"):
+			default:
 				require.EqualValues(t, 3, exportedCount, key)
 			}
 

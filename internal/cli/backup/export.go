@@ -90,9 +90,9 @@ func (c *catalog) checkExport(ctx context.Context, options ExportOptions) error 
 
 // exportEntry returns no outcome for a record of the audit log, and for an envelope of which checkExport has reported a missing object.
 func (c *catalog) exportEntry(ctx context.Context, entry repository.Entry, options ExportOptions, path string) (Outcome, error) {
-	if entry.MissingErr != nil && options.SkipsDamage {
+	if entry.MissingErr != nil && options.SkipsDamage && (entry.MayBeOutdated || entry.HasTombstone) {
 		return "", nil
-	} else if entry.MissingErr != nil {
+	} else if entry.MissingErr != nil && !options.SkipsDamage {
 		return "", entry.MissingErr
 	}
 	var existing *client.Step

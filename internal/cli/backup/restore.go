@@ -185,7 +185,7 @@ func (r *restore) importSelection(ctx context.Context, cluster backupapi.Cluster
 		isOpen bool
 	}{{"Restoring open envelopes", true}, {"Restoring finished envelopes", false}} {
 		if _, err := r.visitEntries(ctx, pass.stage, r.options.Selection, pipelineFactor*r.Concurrency, func(ctx context.Context, entry repository.Entry) error {
-			if name, _ := entry.FindNewestBundle(); name.IsOpen != pass.isOpen || entry.MissingErr != nil && r.options.SkipsDamage {
+			if name, _ := entry.FindNewestBundle(); name.IsOpen != pass.isOpen || entry.MayBeOutdated && r.options.SkipsDamage {
 				return nil // checkSelection has reported a missing object.
 			}
 			return r.restoreEntry(ctx, entry)

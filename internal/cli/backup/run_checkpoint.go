@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"slices"
 	"time"
 
 	"serafin.example/store/internal/base/syncutil"
@@ -72,11 +71,7 @@ func (w *checkpointWriter) commitLocked(ctx context.Context, completeTime time.T
 				checkpoint.Shards[index] = next
 			}
 		}
-		for _, key := range w.sealKeys.stored.Load().Keys {
-			if !slices.Contains(checkpoint.SealKeyIDs, key.KeyID) {
-				checkpoint.SealKeyIDs = append(checkpoint.SealKeyIDs, key.KeyID)
-			}
-		}
+		checkpoint.AddSealKeys(w.sealKeys.stored.Load().Keys)
 		if completeTime.After(checkpoint.CompleteTime) {
 			checkpoint.CompleteTime = completeTime
 		}

@@ -63,8 +63,8 @@ func (s Session) readCatalog(ctx context.Context, progress *progress) (_ *catalo
 	if c.inventory, err = s.Repository.OpenInventory(ctx, c.source, progress.reportProblem); err != nil {
 		return nil, err
 	}
-	if c.sealKeys, err = s.Repository.ReadSealKeys(ctx); err == nil && c.inventory.GetCheckpoint() != nil {
-		err = c.inventory.GetCheckpoint().CheckSealKeys(c.sealKeys)
+	if c.sealKeys, err = s.Repository.ReadSealKeys(ctx); c.inventory.GetCheckpoint() != nil {
+		err = cmp.Or(err, c.inventory.GetCheckpoint().CompleteSealKeys(&c.sealKeys))
 	}
 	return c, c.reportDamage(err)
 }
@@ -117,14 +117,20 @@ func (c *catalog) visitEntries(ctx context.Context, stage string, selection Sele
 }
 
 // findEffectiveTombstone returns nil if the envelope is not purged, or if selection ignores its purge and a bundle remains.
-// It fails if an object of the envelope is missing, because that may be a tombstone or a later version.
+// It fails if a missing object may be a tombstone, or a later version than the one that would be restored.
 func (c *catalog) findEffectiveTombstone(ctx context.Context, entry repository.Entry, selection Selection) (*backupapi.Record, error) {
-	if !entry.HasTombstone || entry.MissingErr != nil {
+	if entry.MayBeOutdated {
 		return nil, entry.MissingErr
+	} else if !entry.HasTombstone {
+		return nil, nil
 	}
 	record, err := c.Repository.ReadTombstone(ctx, entry)
-	if err != nil || !entry.HasOnlyTombstone() && !selection.PurgedSince.IsZero() && !getPurgeTime(record).Before(selection.PurgedSince) {
+	if err != nil {
 		return nil, err
+	}
+	hadBundles := !entry.HasOnlyTombstone() || entry.MissingErr != nil
+	if hadBundles && !selection.PurgedSince.IsZero() && !getPurgeTime(record).Before(selection.PurgedSince) {
+		return nil, entry.MissingErr
 	}
 	return record, nil
 }

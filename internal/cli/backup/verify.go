@@ -85,7 +85,7 @@ func (c *catalog) verifyEntry(ctx context.Context, entry repository.Entry, verif
 			return c.verifyEntry(ctx, relisted, verifiedRoots)
 		}
 	}
-	if err == nil {
+	if err == nil && entry.MissingErr == nil {
 		c.countEnvelope(entry.Key, outcome)
 	}
 	return err
@@ -105,8 +105,8 @@ func (c *catalog) verifySelection(ctx context.Context, selection Selection, veri
 	verifiedRoots := newOncePerFile()
 	entryCounts, err := c.visitEntries(ctx, "Verifying", selection, c.Concurrency, func(ctx context.Context, entry repository.Entry) error {
 		err := entry.MissingErr
-		if err == nil {
-			err = cmp.Or(c.Repository.VerifyMarks(ctx, entry), verifyEntry(ctx, entry, verifiedRoots), c.checkExtraObjects(entry.Discrepancy))
+		if !entry.MayBeOutdated {
+			err = cmp.Or(c.Repository.VerifyMarks(ctx, entry), verifyEntry(ctx, entry, verifiedRoots), err, c.checkExtraObjects(entry.Discrepancy))
 		}
 		if slices.ContainsFunc(entry.Bundles, func(name repository.BundleName) bool { return name.IsSuperseded }) {
 			err = cmp.Or(err, entry.UnexpectedErr) // A mark that was put back would select another branch.

@@ -51,8 +51,10 @@ type Entry struct {
 	Key                    ids.EnvelopeKey
 	Bundles                []BundleName
 	HasTombstone, IsPruned bool
-	// Discrepancy is set only by an Inventory.
+	// Discrepancy and MayBeOutdated are set only by an Inventory.
 	Discrepancy
+	// MayBeOutdated means that a missing object may be newer than the tombstone or the current branch that remains.
+	MayBeOutdated bool
 	// objectNames is sorted, and never changed in place.
 	objectNames []string
 	// recordedNames is set only by an Inventory. deletedNames has the objects that the inventory must no longer expect.

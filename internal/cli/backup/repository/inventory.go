@@ -23,7 +23,7 @@ var (
 type Discrepancy struct {
 	// IsRecorded means that the inventory has exactly the listed objects.
 	IsRecorded bool
-	// MissingErr names an object that no other has replaced, so the remaining ones may be outdated.
+	// MissingErr names an object that no other has replaced.
 	MissingErr error
 	// UnexpectedErr names an object that is not in the inventory, and that no run can have left.
 	UnexpectedErr error
@@ -166,6 +166,7 @@ func (i *Inventory) checkEntry(ctx context.Context, shard ids.Shard, recorded, l
 	entry := newEntry(shard, key, listed.names)
 	if err == nil && key.GetID().GetShard(i.source.ShardCount) != shard {
 		entry.MissingErr = newDamageError(entry.getPrefix(), errors.New("the envelope belongs to another shard; delete this copy"))
+		entry.MayBeOutdated = true
 		return entry, nil
 	}
 	if entry.IsRecorded = slices.Equal(recorded.names, listed.names); entry.IsRecorded || err != nil {
@@ -174,7 +175,11 @@ func (i *Inventory) checkEntry(ctx context.Context, shard ids.Shard, recorded, l
 	for {
 		entry.recordedNames = recorded.names
 		result, err := i.compareNames(ctx, entry.getPrefix(), recorded.names, entry.objectNames, func(name string) (bool, error) {
-			return i.isEnvelopeObjectReplaced(ctx, entry, name)
+			isReplaced, err := i.isEnvelopeObjectReplaced(ctx, entry, name)
+			bundleName := strings.TrimSuffix(name, supersededSuffix)
+			isFormerBranch := slices.Contains(recorded.names, bundleName+supersededSuffix) && !slices.Contains(entry.objectNames, bundleName)
+			entry.MayBeOutdated = entry.MayBeOutdated || !isReplaced && !isFormerBranch && !entry.HasTombstone
+			return isReplaced, err
 		})
 		if entry.Discrepancy = result; err != nil || result.MissingErr == nil {
 			return entry, err

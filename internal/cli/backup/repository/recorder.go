@@ -183,7 +183,7 @@ func (w *Recorder) FinishRun(ctx context.Context, lock *Lock, hasVisitedAllChang
 		}
 	}
 	if isAlone, err := lock.isOnlyLock(ctx, locksPrefix); !isAlone {
-		return err
+		return cmp.Or(err, w.markLateOverlap(ctx, lock))
 	}
 	var deletions errgroup.Group
 	deletions.Go(func() error { return w.repository.deleteUnusedSegments(ctx, w.source, segmentKeys) })
@@ -191,6 +191,14 @@ func (w *Recorder) FinishRun(ctx context.Context, lock *Lock, hasVisitedAllChang
 		deletions.Go(func() error { return w.deleteRunMarkers(ctx, hasComparedAll) })
 	}
 	return deletions.Wait()
+}
+
+// markLateOverlap finds a run that had released its lock for a prune when this one started.
+func (w *Recorder) markLateOverlap(ctx context.Context, lock *Lock) error {
+	if isAlone, err := lock.isOnlyLock(ctx, sharedLockPrefix); isAlone || err != nil || !w.wasAlone {
+		return err
+	}
+	return w.repository.putBytes(ctx, concurrentRunsKey, nil)
 }
 
 func (w *Recorder) deleteRunMarkers(ctx context.Context, hasComparedAll bool) error {

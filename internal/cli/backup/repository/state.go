@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -38,6 +39,8 @@ type Checkpoint struct {
 	// Inventory has the segments of each section, oldest first.
 	Inventory  map[Section][]Segment `json:"inventory"`
 	SealKeyIDs []string              `json:"seal_key_ids,omitempty"`
+	// SealKeys has a copy of each public key, without which no envelope that it has sealed can be verified.
+	SealKeys []jose.JSONWebKey `json:"seal_keys,omitempty"`
 	// CompleteTime is when the last complete run began.
 	CompleteTime time.Time `json:"complete_time,omitzero"`
 }
@@ -155,14 +158,27 @@ func getSealKeyObjectKey(keyID string) string {
 	return fmt.Sprintf("%s%x", sealKeysPrefix, sha256.Sum256([]byte(keyID)))
 }
 
-// CheckSealKeys takes a result of ReadSealKeys that is not older than the checkpoint.
-func (c *Checkpoint) CheckSealKeys(keys jose.JSONWebKeySet) error {
-	for _, keyID := range c.SealKeyIDs {
-		if len(keys.Key(keyID)) == 0 {
-			return newDamageError(getSealKeyObjectKey(keyID), errMissingObject)
+// AddSealKeys takes keys whose objects are stored.
+func (c *Checkpoint) AddSealKeys(keys []jose.JSONWebKey) {
+	for _, key := range keys {
+		if !slices.Contains(c.SealKeyIDs, key.KeyID) {
+			c.SealKeyIDs = append(c.SealKeyIDs, key.KeyID)
+		}
+		if !slices.ContainsFunc(c.SealKeys, func(other jose.JSONWebKey) bool { return other.KeyID == key.KeyID }) {
+			c.SealKeys = append(c.SealKeys, key.Public())
 		}
 	}
-	return nil
+}
+
+// CompleteSealKeys takes a result of ReadSealKeys that is not older than the checkpoint. It adds the copy of each missing key, and returns that damage.
+func (c *Checkpoint) CompleteSealKeys(keys *jose.JSONWebKeySet) (damage error) {
+	for _, keyID := range c.SealKeyIDs {
+		if len(keys.Key(keyID)) == 0 {
+			damage = newDamageError(getSealKeyObjectKey(keyID), errMissingObject)
+			keys.Keys = append(keys.Keys, (&jose.JSONWebKeySet{Keys: c.SealKeys}).Key(keyID)...)
+		}
+	}
+	return damage
 }
 
 // ReadSealKeys returns the intact keys, also with an error that wraps ErrDamaged.
