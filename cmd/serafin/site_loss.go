@@ -11,15 +11,19 @@ import (
 )
 
 func (f *siteFlags) newAcknowledgeLossCommand() *cobra.Command {
-	command := newSiteSubcommand("acknowledge-loss", "Clear a site's report of lost steps, and delete the damaged replicas that it has merged")
+	command := newSiteSubcommand("acknowledge-loss", "Clear a site's report of lost steps")
+	isLossConfirmed := command.Flags().Bool("confirm-data-loss", false, "also delete the site's damaged replicas, whose unreadable parts may be the last copy of steps")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		site := arguments[0]
+		site, path := arguments[0], adminapi.AcknowledgeLossPath
+		if *isLossConfirmed {
+			path += "?confirm_data_loss=true"
+		}
 		// This checks that the nodes of --url belong to the site.
 		if _, err := f.newOperator(command, site); err != nil {
 			return err
 		}
 		// The pointer stays nil if the response has no member of an acknowledgement.
-		result, err := callAnyNode[struct{ *merge.Acknowledgement }](command, f.OperatorFlags, [2]string{site}, adminapi.AcknowledgeLossPath, struct{}{})
+		result, err := callAnyNode[struct{ *merge.Acknowledgement }](command, f.OperatorFlags, [2]string{site}, path, struct{}{})
 		if err == nil && result.Acknowledgement == nil {
 			return clusterclient.ErrChangeNotShown
 		}

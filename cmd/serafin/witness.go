@@ -41,6 +41,7 @@ func newConfirmDiskCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	flags := clusterclient.AddOperatorFlags(command, clusterclient.ClusterFlags|clusterclient.TokenFlags|clusterclient.RetryFlag)
+	isDiskNewest := command.Flags().Bool("confirm-newest-disks", false, "confirm that the witness's machine was not restored from a copy; needed after its reboot")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options, err := flags.BuildOptions("url")
 		if err != nil {
@@ -50,7 +51,11 @@ func newConfirmDiskCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := operator.ConfirmWitnessDisk(command.Context()); err != nil {
+		confirmDisk := operator.ConfirmWitnessDisk
+		if *isDiskNewest {
+			confirmDisk = operator.ConfirmNewestWitnessDisk
+		}
+		if err := confirmDisk(command.Context()); err != nil {
 			return fmt.Errorf("confirm the disk of the witness: %w", err)
 		}
 		fmt.Fprintln(command.OutOrStdout(), "The witness's disk is confirmed until its next start.")

@@ -58,7 +58,7 @@ func (f *fixture) grantBothSites(orderAtA, orderAtB func()) {
 	f.damageAnchors("witness", os.Remove)
 	f.InjectFaults("start witness", "heal")
 	f.WaitUntil("site b has taken over", func() error {
-		output, _ := f.runCommand("witness", "confirm-disk", "--url", f.File.GetURLs("b")[0])
+		output, _ := f.runCommand("witness", "confirm-disk", "--confirm-newest-disks", "--url", f.File.GetURLs("b")[0])
 		if status := f.WaitForStatus("b", "answers", func(client.SiteStatus) bool { return true }); status.ShardsTakenOver == 0 {
 			return fmt.Errorf("confirm-disk printed %q", output)
 		}
@@ -293,13 +293,15 @@ func TestDamagedReplicasAreKeptWhileLossIsUnacknowledged(t *testing.T) {
 	f.InjectFaults("start a", "start b")
 	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.waitForFindings("quarantine_damaged", "steps_lost")
+	f.requireRefusedCommand("--confirm-data-loss", "site", "acknowledge-loss", "a")
+	f.waitForFindings("quarantine_damaged", "steps_lost")
 	f.requireRecovery()
 	unreferenced := history.NewFile(scenario.SmallFileSize)
 	f.WaitForSuccess("b", f.NewUpload(unreferenced))
 	time.Sleep(3 * gracePeriod)
 	f.WaitForSuccess("b", f.NewDownload(unreferenced))
 	for _, site := range history.Sites {
-		f.requireCommand("site", "acknowledge-loss", site)
+		f.requireCommand("site", "acknowledge-loss", site, "--confirm-data-loss")
 	}
 	f.WaitUntil("cleanup has deleted the unreferenced file", func() error {
 		if answer := f.SendOnce("b", f.NewDownload(unreferenced)); answer.Status != http.StatusNotFound {

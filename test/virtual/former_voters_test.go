@@ -211,3 +211,16 @@ func TestRecoveryAfterAPowerLossNeedsTheStatementThatTheDisksAreTheNewest(t *tes
 		s.WaitForSuccess("a", s.NewRead(created.envelopeID))
 	}, useSpareNodes)
 }
+
+func TestRebootedWitnessNeedsTheStatementThatItsDiskIsTheNewest(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		id := s.CreateEnvelope("a")
+		s.WaitForRecovery()
+		s.InjectFaults("power-off witness", "kill a", "start witness")
+		time.Sleep(voterReplacementTime)
+		require.ErrorContains(t, s.GetOperator().ConfirmWitnessDisk(t.Context()), "add --confirm-newest-disks")
+		s.RequireRefusals("b", s.NewAction(id, client.StepView))
+		require.NoError(t, s.GetOperator().ConfirmNewestWitnessDisk(t.Context()))
+		s.ViewEnvelope("b", id)
+	}, useOneShard)
+}

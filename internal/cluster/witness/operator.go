@@ -49,10 +49,15 @@ func encodePresenceQuery(state FenceState) []byte {
 }
 
 // ConfirmDisk relays `serafin witness confirm-disk`. Its errors are of type *problem.Error.
-func (c *Client) ConfirmDisk(ctx context.Context) error {
+func (c *Client) ConfirmDisk(ctx context.Context, isDiskNewest bool) error {
 	confirmation := &Confirmation{}
-	if err := callForOperator(ctx, c.options.Transport, methodConfirmDisk, nil, confirmation.UnmarshalVT); err != nil {
+	payload, _ := (&ConfirmationRequest{IsDiskNewest: isDiskNewest}).MarshalVT() // It cannot fail for this type.
+	if err := callForOperator(ctx, c.options.Transport, methodConfirmDisk, payload, confirmation.UnmarshalVT); err != nil {
 		return err
+	}
+	if confirmation.MayBeRestored {
+		return problem.Errorf(problem.InvalidTransition, "the witness's machine has rebooted or was restored from a copy, and on a copy an envelope could be sealed twice. "+
+			"If it has the disk on which it last ran, add --confirm-newest-disks (confirm_newest_disks=true)")
 	}
 	switch confirmation.Trust {
 	case uint32(failover.TrustConfirmed):
@@ -90,6 +95,13 @@ func answerPresenceQuery(a *arbiter, request *transport.Request) ([]byte, error)
 }
 
 func answerConfirmation(a *arbiter, request *transport.Request) ([]byte, error) {
+	query := &ConfirmationRequest{}
+	if err := query.UnmarshalVT(request.Payload); err != nil {
+		return nil, fmt.Errorf("decode the confirmation of the disk: %w", err)
+	}
+	if a.mayBeRestored && !query.IsDiskNewest && a.ledger.GetTrust() == failover.TrustDisk {
+		return (&Confirmation{MayBeRestored: true}).MarshalVT()
+	}
 	trust := a.confirmDisk()
 	slog.Info("an operator confirms the disk", "node", request.From, "is_accepted", trust == failover.TrustConfirmed)
 	return (&Confirmation{Trust: uint32(trust)}).MarshalVT()

@@ -25,7 +25,7 @@ const (
 	methodQueryGrants = transport.MethodWitnessQueryGrants
 	// methodQueryPresence takes a PresenceQuery and returns a Presence.
 	methodQueryPresence = transport.MethodWitnessQueryPresence
-	// methodConfirmDisk takes nothing and returns a Confirmation.
+	// methodConfirmDisk takes a ConfirmationRequest and returns a Confirmation.
 	methodConfirmDisk = transport.MethodWitnessConfirmDisk
 )
 
@@ -40,6 +40,8 @@ type ServerOptions struct {
 	ClusterID string
 	// Anchor, unless nil, records the counter of each saved state.
 	Anchor *anchor.File
+	// TrustsAnchorAfterReboot is the setting of that name in config.Cluster.
+	TrustsAnchorAfterReboot bool
 	// Nodes are the members of both sites at the start.
 	Nodes []ids.NodeID
 	// WatchNodes, unless nil, is called once with a function that replaces Nodes.
@@ -76,14 +78,19 @@ func RunServer(ctx context.Context, options ServerOptions) (err error) {
 		return err
 	}
 	ledger := NewLedger(options.ShardCount, rand.Uint64(), saved.GetLedger())
-	disk.anchor = options.Anchor
+	if options.Anchor != nil {
+		disk.anchor = anchor.NewStampedFile(options.Anchor, anchorStampIndex, true, options.TrustsAnchorAfterReboot)
+	}
+	// Release 0.1 had neither an anchor nor observations. As on the nodes, its last run is assumed to be complete.
+	isOfFirstRelease := disk.readAnchorCounter() == 0 && len(saved.GetObservations()) == 0
+	mayBeRestored := disk.anchor != nil && disk.anchor.MayBeRestored() && !isOfFirstRelease
 	ledger.CheckAnchor(saved.GetLedger().GetCounter(), disk.readAnchorCounter())
 	ledger.RaiseCounter(uint64(max(time.Now().UnixMicro(), 0)))
 	observer, err := rollback.NewObserver(saved.GetObservations())
 	if err != nil {
 		return fmt.Errorf("read witness state in %q: %w", options.Directory, err)
 	}
-	s := &server{wakeWriter: make(chan struct{}, 1), observer: observer, arbiter: &arbiter{ledger: ledger, presence: newPresence(options.Nodes)}}
+	s := &server{wakeWriter: make(chan struct{}, 1), observer: observer, arbiter: &arbiter{ledger: ledger, presence: newPresence(options.Nodes), mayBeRestored: mayBeRestored}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.stopServing()
@@ -197,7 +204,11 @@ func (s *server) flushReplies(disk *store) error {
 	s.mutex.Lock()
 	state, waiting, durableCounter := s.arbiter.ledger.GetState(), s.waiting, s.durableCounter
 	s.waiting = nil
+	isConfirmed := s.arbiter.ledger.GetTrust() == failover.TrustConfirmed
 	s.mutex.Unlock()
+	if isConfirmed && disk.anchor != nil {
+		disk.anchor.StartStamping()
+	}
 	if state.Counter != durableCounter || s.observer.HasUnsavedChanges() {
 		if err := disk.saveState(state, s.observer.TakeSnapshot()); err != nil {
 			return err

@@ -109,7 +109,7 @@ func (c *testCluster) requireNoGrant(site *testSite) {
 // confirmDisk returns the first result that is not retryable.
 func (c *testCluster) confirmDisk(site *testSite) (err error) {
 	require.Eventually(c.t, func() bool {
-		err = site.ConfirmDisk(c.t.Context())
+		err = site.ConfirmDisk(c.t.Context(), false)
 		return !problem.HasCode(err, problem.Unavailable)
 	}, waitTimeout, 10*pollInterval)
 	return err

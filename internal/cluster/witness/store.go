@@ -50,6 +50,9 @@ func decodeStoreFile(encoded []byte) (*StoreFile, error) {
 	return file, nil
 }
 
+// anchorStampIndex follows the record of the counter.
+const anchorStampIndex = 1
+
 // store keeps a LedgerState in one small file, which each save replaces atomically.
 type store struct {
 	fileSystem vfs.FS
@@ -58,7 +61,7 @@ type store struct {
 	directory  vfs.File
 	lock       io.Closer
 	// anchor may be nil.
-	anchor *anchor.File
+	anchor *anchor.StampedFile
 }
 
 func openStore(fileSystem vfs.FS, directory, clusterID string) (*store, error) {

@@ -602,7 +602,9 @@ func (x *Presence) GetIsSettled() bool {
 type Confirmation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ledger's Trust afterwards. TrustDisk means that the request came too early.
-	Trust         uint32 `protobuf:"varint,1,opt,name=trust,proto3" json:"trust,omitempty"`
+	Trust uint32 `protobuf:"varint,1,opt,name=trust,proto3" json:"trust,omitempty"`
+	// The request had no effect, because the machine may be a restored copy and is_disk_newest was false.
+	MayBeRestored bool `protobuf:"varint,2,opt,name=may_be_restored,json=mayBeRestored,proto3" json:"may_be_restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +646,58 @@ func (x *Confirmation) GetTrust() uint32 {
 	return 0
 }
 
+func (x *Confirmation) GetMayBeRestored() bool {
+	if x != nil {
+		return x.MayBeRestored
+	}
+	return false
+}
+
+type ConfirmationRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The operator states that the machine was not restored from a copy.
+	IsDiskNewest  bool `protobuf:"varint,1,opt,name=is_disk_newest,json=isDiskNewest,proto3" json:"is_disk_newest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmationRequest) Reset() {
+	*x = ConfirmationRequest{}
+	mi := &file_internal_cluster_witness_witness_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmationRequest) ProtoMessage() {}
+
+func (x *ConfirmationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_witness_witness_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmationRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmationRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_witness_witness_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ConfirmationRequest) GetIsDiskNewest() bool {
+	if x != nil {
+		return x.IsDiskNewest
+	}
+	return false
+}
+
 // LedgerState is the durable part of a Ledger.
 type LedgerState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -659,7 +713,7 @@ type LedgerState struct {
 
 func (x *LedgerState) Reset() {
 	*x = LedgerState{}
-	mi := &file_internal_cluster_witness_witness_proto_msgTypes[10]
+	mi := &file_internal_cluster_witness_witness_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +725,7 @@ func (x *LedgerState) String() string {
 func (*LedgerState) ProtoMessage() {}
 
 func (x *LedgerState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_witness_witness_proto_msgTypes[10]
+	mi := &file_internal_cluster_witness_witness_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +738,7 @@ func (x *LedgerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerState.ProtoReflect.Descriptor instead.
 func (*LedgerState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_witness_witness_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_witness_witness_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LedgerState) GetCounter() uint64 {
@@ -737,7 +791,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_internal_cluster_witness_witness_proto_msgTypes[11]
+	mi := &file_internal_cluster_witness_witness_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +803,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_witness_witness_proto_msgTypes[11]
+	mi := &file_internal_cluster_witness_witness_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +816,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_witness_witness_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_witness_witness_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardState) GetGrantedA() uint64 {
@@ -848,7 +902,7 @@ type StoreFile struct {
 
 func (x *StoreFile) Reset() {
 	*x = StoreFile{}
-	mi := &file_internal_cluster_witness_witness_proto_msgTypes[12]
+	mi := &file_internal_cluster_witness_witness_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +914,7 @@ func (x *StoreFile) String() string {
 func (*StoreFile) ProtoMessage() {}
 
 func (x *StoreFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_witness_witness_proto_msgTypes[12]
+	mi := &file_internal_cluster_witness_witness_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +927,7 @@ func (x *StoreFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreFile.ProtoReflect.Descriptor instead.
 func (*StoreFile) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_witness_witness_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_witness_witness_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoreFile) GetClusterId() string {
@@ -947,9 +1001,12 @@ const file_internal_cluster_witness_witness_proto_rawDesc = "" +
 	"heardNodes\x12\x1b\n" +
 	"\tis_fenced\x18\x02 \x01(\bR\bisFenced\x12\x1d\n" +
 	"\n" +
-	"is_settled\x18\x03 \x01(\bR\tisSettled\"$\n" +
+	"is_settled\x18\x03 \x01(\bR\tisSettled\"L\n" +
 	"\fConfirmation\x12\x14\n" +
-	"\x05trust\x18\x01 \x01(\rR\x05trust\"\xa3\x02\n" +
+	"\x05trust\x18\x01 \x01(\rR\x05trust\x12&\n" +
+	"\x0fmay_be_restored\x18\x02 \x01(\bR\rmayBeRestored\";\n" +
+	"\x13ConfirmationRequest\x12$\n" +
+	"\x0eis_disk_newest\x18\x01 \x01(\bR\fisDiskNewest\"\xa3\x02\n" +
 	"\vLedgerState\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12)\n" +
 	"\x10baseline_counter\x18\x02 \x01(\x04R\x0fbaselineCounter\x12V\n" +
@@ -992,31 +1049,32 @@ func file_internal_cluster_witness_witness_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_witness_witness_proto_rawDescData
 }
 
-var file_internal_cluster_witness_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_cluster_witness_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_cluster_witness_witness_proto_goTypes = []any{
-	(*HeartbeatRequest)(nil), // 0: serafin.witness.v1.HeartbeatRequest
-	(*QueryAnswer)(nil),      // 1: serafin.witness.v1.QueryAnswer
-	(*ShardRequest)(nil),     // 2: serafin.witness.v1.ShardRequest
-	(*HeartbeatReply)(nil),   // 3: serafin.witness.v1.HeartbeatReply
-	(*ShardGrant)(nil),       // 4: serafin.witness.v1.ShardGrant
-	(*GrantQuery)(nil),       // 5: serafin.witness.v1.GrantQuery
-	(*GrantQueryReply)(nil),  // 6: serafin.witness.v1.GrantQueryReply
-	(*PresenceQuery)(nil),    // 7: serafin.witness.v1.PresenceQuery
-	(*Presence)(nil),         // 8: serafin.witness.v1.Presence
-	(*Confirmation)(nil),     // 9: serafin.witness.v1.Confirmation
-	(*LedgerState)(nil),      // 10: serafin.witness.v1.LedgerState
-	(*ShardState)(nil),       // 11: serafin.witness.v1.ShardState
-	(*StoreFile)(nil),        // 12: serafin.witness.v1.StoreFile
-	nil,                      // 13: serafin.witness.v1.LedgerState.NodeCountersEntry
+	(*HeartbeatRequest)(nil),    // 0: serafin.witness.v1.HeartbeatRequest
+	(*QueryAnswer)(nil),         // 1: serafin.witness.v1.QueryAnswer
+	(*ShardRequest)(nil),        // 2: serafin.witness.v1.ShardRequest
+	(*HeartbeatReply)(nil),      // 3: serafin.witness.v1.HeartbeatReply
+	(*ShardGrant)(nil),          // 4: serafin.witness.v1.ShardGrant
+	(*GrantQuery)(nil),          // 5: serafin.witness.v1.GrantQuery
+	(*GrantQueryReply)(nil),     // 6: serafin.witness.v1.GrantQueryReply
+	(*PresenceQuery)(nil),       // 7: serafin.witness.v1.PresenceQuery
+	(*Presence)(nil),            // 8: serafin.witness.v1.Presence
+	(*Confirmation)(nil),        // 9: serafin.witness.v1.Confirmation
+	(*ConfirmationRequest)(nil), // 10: serafin.witness.v1.ConfirmationRequest
+	(*LedgerState)(nil),         // 11: serafin.witness.v1.LedgerState
+	(*ShardState)(nil),          // 12: serafin.witness.v1.ShardState
+	(*StoreFile)(nil),           // 13: serafin.witness.v1.StoreFile
+	nil,                         // 14: serafin.witness.v1.LedgerState.NodeCountersEntry
 }
 var file_internal_cluster_witness_witness_proto_depIdxs = []int32{
 	1,  // 0: serafin.witness.v1.HeartbeatRequest.answers:type_name -> serafin.witness.v1.QueryAnswer
 	2,  // 1: serafin.witness.v1.HeartbeatRequest.requests:type_name -> serafin.witness.v1.ShardRequest
 	4,  // 2: serafin.witness.v1.HeartbeatReply.grants:type_name -> serafin.witness.v1.ShardGrant
-	11, // 3: serafin.witness.v1.GrantQueryReply.state:type_name -> serafin.witness.v1.ShardState
-	13, // 4: serafin.witness.v1.LedgerState.node_counters:type_name -> serafin.witness.v1.LedgerState.NodeCountersEntry
-	11, // 5: serafin.witness.v1.LedgerState.shards:type_name -> serafin.witness.v1.ShardState
-	10, // 6: serafin.witness.v1.StoreFile.ledger:type_name -> serafin.witness.v1.LedgerState
+	12, // 3: serafin.witness.v1.GrantQueryReply.state:type_name -> serafin.witness.v1.ShardState
+	14, // 4: serafin.witness.v1.LedgerState.node_counters:type_name -> serafin.witness.v1.LedgerState.NodeCountersEntry
+	12, // 5: serafin.witness.v1.LedgerState.shards:type_name -> serafin.witness.v1.ShardState
+	11, // 6: serafin.witness.v1.StoreFile.ledger:type_name -> serafin.witness.v1.LedgerState
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1035,7 +1093,7 @@ func file_internal_cluster_witness_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_witness_witness_proto_rawDesc), len(file_internal_cluster_witness_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

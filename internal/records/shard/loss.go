@@ -2,11 +2,13 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/records/crosssite"
 )
@@ -52,6 +54,29 @@ func (h *Header) markSource(node uint32, isUnmerged bool) {
 	if isUnmerged {
 		h.UnmergedNodes = append(h.UnmergedNodes, node)
 	}
+}
+
+// getLossToken is not 0, and changes with the loss report and with each request that acknowledges it or marks a source.
+func (h *Header) getLossToken() uint64 {
+	state := fmt.Sprint(h.LossRequestId, h.IdEpoch, h.Loss.GetId(), h.Loss.GetLostStepCount(), len(h.Loss.GetPossibleLossCauses()))
+	return xxh3.HashString(state) | 1
+}
+
+// isConditional reports whether request applies only with the current loss token.
+func (m *machine) isConditional(request *MergeRequest) bool {
+	return request.LossRequestId != 0 && m.isVersionActive(clusterversion.CorrectedRules)
+}
+
+// admitLossRequest reports whether request may apply, and then makes its token obsolete.
+func (m *machine) admitLossRequest(request *MergeRequest) bool {
+	if !m.isConditional(request) {
+		return true
+	}
+	isCurrent := request.LossToken == m.header.getLossToken()
+	if isCurrent {
+		m.header.LossRequestId = request.LossRequestId
+	}
+	return isCurrent
 }
 
 // ReportRemovedSources adds a cause of possible loss for each of removedNodes whose merge was unfinished.

@@ -33,7 +33,7 @@ func (m *machine) canMerge(target *history, request *MergeRequest) bool {
 // applyMerge takes a request that the leader has validated. It does nothing if a precondition has ended since.
 func (m *machine) applyMerge(merge *Merge) {
 	switch request := merge.Request; {
-	case !m.isVersionActive(clusterversion.Recovery):
+	case !m.isVersionActive(clusterversion.Recovery), !m.admitLossRequest(request):
 	case request.Action == MergeAction_MERGE_ACTION_ACKNOWLEDGE_LOSS:
 		m.batch.DeleteRange(getPrefixRange(prefixLostStep))
 		m.header.Loss, m.header.UnmergedNodes = &LossReport{Id: m.header.Loss.GetId(), DeclarationScopes: m.header.Loss.GetDeclarationScopes()}, nil

@@ -649,6 +649,9 @@ type MergeRequest struct {
 	CreateTimeUnixMicro int64  `protobuf:"varint,9,opt,name=create_time_unix_micro,json=createTimeUnixMicro,proto3" json:"create_time_unix_micro,omitempty"`
 	SourceNode          uint32 `protobuf:"varint,11,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
 	IsSourceUnmerged    bool   `protobuf:"varint,12,opt,name=is_source_unmerged,json=isSourceUnmerged,proto3" json:"is_source_unmerged,omitempty"`
+	// From cluster version 6, an ACKNOWLEDGE_LOSS or a MARK_SOURCE with loss_request_id applies only while loss_token is current.
+	LossRequestId uint64 `protobuf:"fixed64,620,opt,name=loss_request_id,json=lossRequestId,proto3" json:"loss_request_id,omitempty"`
+	LossToken     uint64 `protobuf:"fixed64,621,opt,name=loss_token,json=lossToken,proto3" json:"loss_token,omitempty"`
 	// No client has a receipt for the create in steps. If its key has another envelope, the home only answers with has_other_id.
 	IsCreateUnacknowledged bool `protobuf:"varint,13,opt,name=is_create_unacknowledged,json=isCreateUnacknowledged,proto3" json:"is_create_unacknowledged,omitempty"`
 	// With MERGE_ACTION_DESCRIBE, asks for a page of envelopes instead of the Description. It needs cluster version 5.
@@ -785,6 +788,20 @@ func (x *MergeRequest) GetIsSourceUnmerged() bool {
 	return false
 }
 
+func (x *MergeRequest) GetLossRequestId() uint64 {
+	if x != nil {
+		return x.LossRequestId
+	}
+	return 0
+}
+
+func (x *MergeRequest) GetLossToken() uint64 {
+	if x != nil {
+		return x.LossToken
+	}
+	return 0
+}
+
 func (x *MergeRequest) GetIsCreateUnacknowledged() bool {
 	if x != nil {
 		return x.IsCreateUnacknowledged
@@ -811,6 +828,8 @@ type MergeResult struct {
 	AwaitedVersion uint32 `protobuf:"varint,5,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
 	// The report that was acknowledged.
 	Loss *LossReport `protobuf:"bytes,6,opt,name=loss,proto3" json:"loss,omitempty"`
+	// If not 0, the request's loss_token was not current, and this one is.
+	LossToken uint64 `protobuf:"fixed64,621,opt,name=loss_token,json=lossToken,proto3" json:"loss_token,omitempty"`
 	// The home lacks the omitted steps of a forwarded request, and has done nothing.
 	NeedsAllSteps bool                `protobuf:"varint,30,opt,name=needs_all_steps,json=needsAllSteps,proto3" json:"needs_all_steps,omitempty"`
 	ScanPage      *backupapi.ScanPage `protobuf:"bytes,340,opt,name=scan_page,json=scanPage,proto3" json:"scan_page,omitempty"`
@@ -888,6 +907,13 @@ func (x *MergeResult) GetLoss() *LossReport {
 		return x.Loss
 	}
 	return nil
+}
+
+func (x *MergeResult) GetLossToken() uint64 {
+	if x != nil {
+		return x.LossToken
+	}
+	return 0
 }
 
 func (x *MergeResult) GetNeedsAllSteps() bool {
@@ -1166,7 +1192,7 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12 \n" +
 	"\fis_next_hash\x18\x04 \x01(\bR\n" +
-	"isNextHash\"\xee\x05\n" +
+	"isNextHash\"\xb7\x06\n" +
 	"\fMergeRequest\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.serafin.shard.v1.MergeActionR\x06action\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12,\n" +
@@ -1184,9 +1210,12 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\x16create_time_unix_micro\x18\t \x01(\x03R\x13createTimeUnixMicro\x12\x1f\n" +
 	"\vsource_node\x18\v \x01(\rR\n" +
 	"sourceNode\x12,\n" +
-	"\x12is_source_unmerged\x18\f \x01(\bR\x10isSourceUnmerged\x128\n" +
+	"\x12is_source_unmerged\x18\f \x01(\bR\x10isSourceUnmerged\x12'\n" +
+	"\x0floss_request_id\x18\xec\x04 \x01(\x06R\rlossRequestId\x12\x1e\n" +
+	"\n" +
+	"loss_token\x18\xed\x04 \x01(\x06R\tlossToken\x128\n" +
 	"\x18is_create_unacknowledged\x18\r \x01(\bR\x16isCreateUnacknowledged\x12B\n" +
-	"\fscan_request\x18\xd4\x02 \x01(\v2\x1e.serafin.backup.v1.ScanRequestR\vscanRequest\"\x81\x03\n" +
+	"\fscan_request\x18\xd4\x02 \x01(\v2\x1e.serafin.backup.v1.ScanRequestR\vscanRequest\"\xa1\x03\n" +
 	"\vMergeResult\x12<\n" +
 	"\n" +
 	"comparison\x18\x01 \x01(\v2\x1c.serafin.shard.v1.ComparisonR\n" +
@@ -1196,7 +1225,9 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"forkedKeys\x12\x14\n" +
 	"\x05steps\x18\x04 \x03(\fR\x05steps\x12'\n" +
 	"\x0fawaited_version\x18\x05 \x01(\rR\x0eawaitedVersion\x120\n" +
-	"\x04loss\x18\x06 \x01(\v2\x1c.serafin.shard.v1.LossReportR\x04loss\x12&\n" +
+	"\x04loss\x18\x06 \x01(\v2\x1c.serafin.shard.v1.LossReportR\x04loss\x12\x1e\n" +
+	"\n" +
+	"loss_token\x18\xed\x04 \x01(\x06R\tlossToken\x12&\n" +
 	"\x0fneeds_all_steps\x18\x1e \x01(\bR\rneedsAllSteps\x129\n" +
 	"\tscan_page\x18\xd4\x02 \x01(\v2\x1b.serafin.backup.v1.ScanPageR\bscanPage\"\x82\x03\n" +
 	"\vDescription\x120\n" +

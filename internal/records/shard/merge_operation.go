@@ -63,10 +63,23 @@ func (e mergeOperation) evaluateRequest() {
 		e.addOmittedSteps()
 	case request.Action.isPerformedByHome():
 		e.evaluateAtHome(m.histories.getHistory(o.key))
+	case m.isConditional(request) && request.LossToken != m.header.getLossToken():
+		if evaluator.ensureLeadership(o) {
+			e.answerLossRequest(nil)
+		}
 	default:
 		loss := cloneMessage(m.header.Loss)
-		e.proposeRequest(func() { e.answerNow(&MergeResult{Loss: loss}) })
+		e.proposeRequest(func() { e.answerLossRequest(loss) })
 	}
+}
+
+// answerLossRequest answers with the current token instead of loss if the request is conditional and has not applied.
+func (e mergeOperation) answerLossRequest(loss *LossReport) {
+	if m, request := e.evaluator.machine, e.operation.MergeRequest; m.isConditional(request) && m.header.LossRequestId != request.LossRequestId {
+		e.answerNow(&MergeResult{LossToken: m.header.getLossToken()})
+		return
+	}
+	e.answerNow(&MergeResult{Loss: loss})
 }
 
 // readTarget bypasses the cache, so that a merge does not evict the envelopes in use.

@@ -420,6 +420,22 @@ func (m *MergeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossToken != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LossToken))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe9
+	}
+	if m.LossRequestId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LossRequestId))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.ScanRequest != nil {
 		if vtmsg, ok := interface{}(m.ScanRequest).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -612,6 +628,14 @@ func (m *MergeResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LossToken != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LossToken))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe9
 	}
 	if m.ScanPage != nil {
 		if vtmsg, ok := interface{}(m.ScanPage).(interface {
@@ -1157,6 +1181,12 @@ func (m *MergeRequest) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LossRequestId != 0 {
+		n += 10
+	}
+	if m.LossToken != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1206,6 +1236,9 @@ func (m *MergeResult) SizeVT() (n int) {
 			l = proto.Size(m.ScanPage)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LossToken != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2632,6 +2665,26 @@ func (m *MergeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossRequestId", wireType)
+			}
+			m.LossRequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LossRequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 621:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossToken", wireType)
+			}
+			m.LossToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LossToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2938,6 +2991,16 @@ func (m *MergeResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 621:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossToken", wireType)
+			}
+			m.LossToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LossToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4835,6 +4898,26 @@ func (m *MergeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossRequestId", wireType)
+			}
+			m.LossRequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LossRequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 621:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossToken", wireType)
+			}
+			m.LossToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LossToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5139,6 +5222,16 @@ func (m *MergeResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 621:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossToken", wireType)
+			}
+			m.LossToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LossToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

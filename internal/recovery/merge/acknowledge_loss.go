@@ -3,6 +3,8 @@ package merge
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -19,14 +21,42 @@ type Acknowledgement struct {
 	ReleasedCount int `json:"released_replicas"`
 }
 
-// AcknowledgeLoss clears the loss reports of all shards, and releases the damaged replicas. It requires a service that has started.
-func (s *Service) AcknowledgeLoss(ctx context.Context) (*Acknowledgement, error) {
+// checkNoSourceIsDamaged precedes the clearing of the reports, after which releaseCoveredSources would delete the damaged replicas.
+func (s *Service) checkNoSourceIsDamaged(ctx context.Context) error {
+	replies, err := callLiveNodes[sourcesByShard](ctx, s, methodListSources)
+	if err != nil {
+		return errors.Join(problem.Unavailablef(problem.ReasonTimeout, "a node has not listed its damaged replicas; repeat the request"), err)
+	}
+	var nodes []ids.NodeID
+	for _, reply := range replies {
+		for _, source := range slices.Concat(slices.Collect(maps.Values(reply))...) {
+			if source.IsDamaged {
+				nodes = append(nodes, source.Node)
+			}
+		}
+	}
+	if len(nodes) == 0 {
+		return nil
+	}
+	return problem.Errorf(problem.InvalidTransition,
+		"this would delete the damaged replicas on the nodes %v, whose unreadable parts may be the last copy of acknowledged steps. "+
+			"Repair those disks, or copy their quarantine directories; then add --confirm-data-loss (confirm_data_loss=true)", slices.Compact(slices.Sorted(slices.Values(nodes))))
+}
+
+// AcknowledgeLoss clears the loss reports of all shards. With isLossConfirmed it releases the damaged replicas, and otherwise
+// it fails if there are any. It requires a service that has started.
+func (s *Service) AcknowledgeLoss(ctx context.Context, isLossConfirmed bool) (*Acknowledgement, error) {
+	if !isLossConfirmed {
+		if err := s.checkNoSourceIsDamaged(ctx); err != nil {
+			return nil, err
+		}
+	}
 	acknowledged := &Acknowledgement{}
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	for id := range ids.Shard(s.options.ShardCount) {
 		calls.Go(func() error {
-			result, err := s.live.Load().submitOperation(ctx, id, newOperation(ids.EnvelopeKey{}, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_ACKNOWLEDGE_LOSS}))
+			result, err := s.live.Load().submitLossChange(ctx, id, &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_ACKNOWLEDGE_LOSS})
 			mutex.Lock()
 			defer mutex.Unlock()
 			acknowledged.Loss.AddReport(result.GetLoss())
@@ -35,6 +65,9 @@ func (s *Service) AcknowledgeLoss(ctx context.Context) (*Acknowledgement, error)
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, err
+	}
+	if !isLossConfirmed {
+		return acknowledged, nil
 	}
 	counts, err := callLiveNodes[int](ctx, s, methodReleaseDamaged)
 	if err != nil {

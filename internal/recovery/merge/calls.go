@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
@@ -25,6 +27,8 @@ const (
 	// replyMargin lets the leader's own, more specific timeout answer come first.
 	replyMargin    = 300 * time.Millisecond
 	callRetryDelay = 50 * time.Millisecond
+	// maxLossChangeAttemptCount allows for the concurrent marks of all replicas of a shard.
+	maxLossChangeAttemptCount = 12
 )
 
 func newOperation(key ids.EnvelopeKey, request *shard.MergeRequest) *shard.Operation {
@@ -58,6 +62,21 @@ func (l *LiveSite) submitOperation(ctx context.Context, id ids.Shard, operation 
 		return nil, err
 	}
 	return results[0].MergeResult, results[0].GetError()
+}
+
+// submitLossChange sends an ACKNOWLEDGE_LOSS or a MARK_SOURCE that applies only to the state which this call has read, so that a
+// late copy changes nothing. A shard below clusterversion.CorrectedRules applies the first request.
+func (l *LiveSite) submitLossChange(ctx context.Context, id ids.Shard, request *shard.MergeRequest) (*shard.MergeResult, error) {
+	requestID, token := rand.Uint64()|1, uint64(0)
+	for range maxLossChangeAttemptCount {
+		attempt := proto.CloneOf(request)
+		attempt.LossRequestId, attempt.LossToken = requestID, token
+		result, err := l.submitOperation(ctx, id, newOperation(ids.EnvelopeKey{}, attempt))
+		if token = result.GetLossToken(); err != nil || token == 0 {
+			return result, err
+		}
+	}
+	return nil, problem.Unavailablef(problem.ReasonTimeout, "the loss report of shard %d keeps changing; repeat the request", id)
 }
 
 // describeShard succeeds only for a confirmed shard, once its whole log is final.

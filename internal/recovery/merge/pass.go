@@ -37,9 +37,9 @@ type pass struct {
 	sealKeys SealKeys
 	changes  ShardChanges
 	node     ids.NodeID
-	// isMarked means that the live shard lists node among its unmerged nodes.
-	isMarked bool
-	plan     PassPlan
+	// isMarked means that the live shard lists node among its unmerged nodes, and hasSentMark that this pass has set or cleared that.
+	isMarked, hasSentMark bool
+	plan                  PassPlan
 
 	// missingPurges holds the envelopes whose purge the live shard lacks.
 	missingPurges map[ids.EnvelopeKey]shard.SourceEnvelope
@@ -114,16 +114,18 @@ func (p *pass) mergeSource(ctx context.Context) error {
 
 // markSource records in the live shard whether the removal of this node would lose steps.
 func (p *pass) markSource(ctx context.Context, isUnmerged bool) error {
-	if p.isMarked == isUnmerged {
+	// An existing mark is renewed once, which voids a late request of an earlier pass to clear it.
+	if p.isMarked == isUnmerged && (p.hasSentMark || !isUnmerged) {
 		return nil
 	}
 	request := &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_MARK_SOURCE, SourceNode: uint32(p.node), IsSourceUnmerged: isUnmerged}
-	if _, err := p.live.submitOperation(ctx, p.shard, newOperation(ids.EnvelopeKey{}, request)); err != nil {
+	if _, err := p.live.submitLossChange(ctx, p.shard, request); err != nil {
 		return err
 	}
-	if p.isMarked = isUnmerged; isUnmerged {
+	if isUnmerged && !p.isMarked {
 		slog.Info("a quarantined replica has steps that the live shard lacks", "shard", p.shard)
 	}
+	p.isMarked, p.hasSentMark = isUnmerged, true
 	return nil
 }
 

@@ -39,7 +39,11 @@ func GetMergeRoutes(service *merge.Service) []api.Route {
 			return resolution, forks.ResolveFork(request.Context(), request.PathValue("id"), resolution)
 		}),
 		newRoute(http.MethodPost, AcknowledgeLossPath, api.AuditPost("site_acknowledge_loss", nil), func(request *http.Request) (*merge.Acknowledgement, error) {
-			return service.AcknowledgeLoss(request.Context())
+			isLossConfirmed, err := api.ParseConfirmationQuery(request.URL.RawQuery, "confirm_data_loss")
+			if err != nil {
+				return nil, err
+			}
+			return service.AcknowledgeLoss(request.Context(), isLossConfirmed)
 		}),
 	}
 }

@@ -9,7 +9,11 @@ import (
 // getWitnessRoute lets an operator reach the witness, which has no API of its own.
 func (n *node) getWitnessRoute() api.Route {
 	confirmDisk := func(writer http.ResponseWriter, request *http.Request) error {
-		if err := n.witness.ConfirmDisk(request.Context()); err != nil {
+		isDiskNewest, err := api.ParseConfirmationQuery(request.URL.RawQuery, "confirm_newest_disks")
+		if err != nil {
+			return err
+		}
+		if err := n.witness.ConfirmDisk(request.Context(), isDiskNewest); err != nil {
 			return err
 		}
 		writer.WriteHeader(http.StatusNoContent)

@@ -31,7 +31,7 @@ func (i *Injector) runCommand(ctx context.Context, kind history.FaultKind, targe
 	}
 	arguments := map[history.FaultKind][]string{
 		history.Recover:     {"site", "recover", target, "--confirm-data-loss"},
-		history.ConfirmDisk: {"witness", "confirm-disk"},
+		history.ConfirmDisk: {"witness", "confirm-disk", "--confirm-newest-disks"},
 		history.Destroy:     {"site", "declare-destroyed", target, "--confirm-data-loss"},
 	}[kind]
 	command := exec.CommandContext(ctx, cmp.Or(i.Executable, ownExecutable), append(arguments, "--cluster", filepath.Join(i.directory, clusterfile.Name))...)
