@@ -63,8 +63,10 @@ type Problem struct {
 	Detail    string `json:"detail"`
 	Reason    string `json:"reason"`
 	Retryable bool   `json:"retryable"`
-	// IsNotApplied is set on a 503 if the answering site has not applied this attempt and never will.
+	// IsNotApplied is set on a 503 if this attempt has not taken effect and never will.
 	IsNotApplied bool `json:"not_applied,omitzero"`
+	// IsNotAppliedHere is set instead if the answering site has forwarded the attempt, so that only the other site may apply it.
+	IsNotAppliedHere bool `json:"not_applied_here,omitzero"`
 	// RetryAfter is the Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
 }

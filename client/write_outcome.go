@@ -45,7 +45,7 @@ func (o *writeOutcome) recordFailure(site *sitePool, err error) {
 		o.unconfirmedAttempt = problem
 	}
 	if isProblem && !isCallbackError(err) && problem.isDefinite() {
-		o.isUnknown = o.isUnknown || problem.Reason == reasonKeyInDoubt
+		o.isUnknown = o.isUnknown || problem.IsNotAppliedHere || problem.Reason == reasonKeyInDoubt
 		return
 	}
 	o.isUnknown = true
@@ -70,7 +70,7 @@ func (o *writeOutcome) includesOtherSite(site *sitePool) bool {
 
 // isDefinite reports whether the answering site has not applied the attempt and never will.
 func (p *Problem) isDefinite() bool {
-	return p.IsNotApplied || p.Status < http.StatusInternalServerError
+	return p.IsNotApplied || p.IsNotAppliedHere || p.Status < http.StatusInternalServerError
 }
 
 // trackWrite runs send, which sends write, and wraps its error in a *WriteError.

@@ -81,6 +81,8 @@ type Error struct {
 	IsPermanent bool
 	// IsNotApplied is set with Unavailable if this site has not applied the write and never will.
 	IsNotApplied bool
+	// MayApplyAtPeer is set with IsNotApplied if this site has forwarded the write, and the other site may apply it.
+	MayApplyAtPeer bool
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }

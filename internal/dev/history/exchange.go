@@ -145,7 +145,7 @@ func readProblem(operation *Operation, header http.Header, reader io.Reader) err
 
 func setProblem(operation *Operation, problem client.Problem) {
 	operation.Code, operation.Detail = problem.Code, strings.TrimSpace(problem.Reason+" "+problem.Detail)
-	operation.IsNotApplied = problem.IsNotApplied && problem.Reason != "key_in_doubt"
+	operation.IsNotApplied = problem.IsNotApplied
 	if problem.Retryable != operation.IsRetryable() || operation.Status == http.StatusServiceUnavailable && problem.Reason == "" {
 		operation.Defect = fmt.Sprintf("the problem has retryable %t and reason %q", problem.Retryable, problem.Reason)
 	}

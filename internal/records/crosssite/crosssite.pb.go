@@ -449,6 +449,8 @@ type State struct {
 	PartialGrantPosition *uint64 `protobuf:"varint,210,opt,name=partial_grant_position,json=partialGrantPosition,proto3,oneof" json:"partial_grant_position,omitempty"`
 	// Every envelope of this origin was born below this position. 0 means unknown, as before cluster version 5.
 	BirthLimit uint64 `protobuf:"varint,220,opt,name=birth_limit,json=birthLimit,proto3" json:"birth_limit,omitempty"`
+	// Since cluster version 6: the entries of this site's log up to here had a grant when a Resync ended it, and stay final.
+	FinalPosition uint64 `protobuf:"varint,230,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	// The position of the last ingested entry of the peer's log.
 	MirrorPosition uint64 `protobuf:"varint,10,opt,name=mirror_position,json=mirrorPosition,proto3" json:"mirror_position,omitempty"`
 	// The number of the last Resync in the mirror.
@@ -597,6 +599,13 @@ func (x *State) GetPartialGrantPosition() uint64 {
 func (x *State) GetBirthLimit() uint64 {
 	if x != nil {
 		return x.BirthLimit
+	}
+	return 0
+}
+
+func (x *State) GetFinalPosition() uint64 {
+	if x != nil {
+		return x.FinalPosition
 	}
 	return 0
 }
@@ -1447,8 +1456,7 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"BirthRange\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12%\n" +
 	"\x0eafter_position\x18\x02 \x01(\x04R\rafterPosition\x12#\n" +
-	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\"\xd9\n" +
-	"\n" +
+	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\"\x81\v\n" +
 	"\x05State\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12!\n" +
 	"\flog_position\x18\x02 \x01(\x04R\vlogPosition\x12-\n" +
@@ -1463,7 +1471,8 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\x12is_grant_from_peer\x18\xc8\x01 \x01(\bR\x0fisGrantFromPeer\x12:\n" +
 	"\x16partial_grant_position\x18\xd2\x01 \x01(\x04H\x00R\x14partialGrantPosition\x88\x01\x01\x12 \n" +
 	"\vbirth_limit\x18\xdc\x01 \x01(\x04R\n" +
-	"birthLimit\x12'\n" +
+	"birthLimit\x12&\n" +
+	"\x0efinal_position\x18\xe6\x01 \x01(\x04R\rfinalPosition\x12'\n" +
 	"\x0fmirror_position\x18\n" +
 	" \x01(\x04R\x0emirrorPosition\x12\x16\n" +
 	"\x06closed\x18\v \x01(\x04R\x06closed\x12$\n" +

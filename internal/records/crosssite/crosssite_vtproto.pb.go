@@ -158,6 +158,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FinalPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalPosition))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.BirthLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BirthLimit))
 		i--
@@ -1266,6 +1273,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.BirthLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BirthLimit))
+	}
+	if m.FinalPosition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinalPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2464,6 +2474,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BirthLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalPosition", wireType)
+			}
+			m.FinalPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinalPosition |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5195,6 +5224,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BirthLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalPosition", wireType)
+			}
+			m.FinalPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinalPosition |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -62,7 +62,17 @@ func (s *State) IsAtBothSites(step StepLocation, evidence Evidence) bool {
 
 // IsFinal reports whether a step that was not voided may be shown to a client.
 func (s *State) IsFinal(birth Birth, step StepLocation, evidence Evidence) bool {
-	return s.IsAtBothSites(step, evidence) || s.HasSoloGrant || (s.IsPrivate(birth) || s.isKeptCreate(birth, step)) && evidence.HaveIssuedLeasesExpired
+	return s.IsAtBothSites(step, evidence) || s.IsGranted(step.Position) || (s.IsPrivate(birth) || s.isKeptCreate(birth, step)) && evidence.HaveIssuedLeasesExpired
+}
+
+// IsGranted reports whether the open grant, or one that a Resync has ended, covers position of this site's log.
+func (s *State) IsGranted(position uint64) bool { return s.HasSoloGrant || position <= s.FinalPosition }
+
+// KeepGrantedEntriesFinal precedes a Resync. The peer takes nothing over until it has mirrored that marker, and so these entries.
+func (s *State) KeepGrantedEntriesFinal() {
+	if s.HasSoloGrant {
+		s.FinalPosition = s.LogPosition
+	}
 }
 
 // IsGated reports whether a site ingests the step only while it holds all files of the envelope.

@@ -39,8 +39,6 @@ func (c *confirmer) isInDoubt(o *operation) bool {
 		return protocol.HasDoubtfulSteps()
 	case o.Kind == OperationKind_OPERATION_KIND_CUSTODY && IsTenantSubject(o.key), o.Kind == OperationKind_OPERATION_KIND_LIST_TENANTS:
 		return protocol.HasDoubtfulSteps()
-	case o.SessionVersion != 0 && (protocol.IsUnconfirmed() || protocol.IsHeld()):
-		return true
 	case isCreate(o.Request):
 		target = l.machine.decideWrite(o.key, o.Request, 0).history
 	default:

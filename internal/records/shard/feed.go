@@ -125,6 +125,14 @@ func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *
 			// The event's content depends on whether the purge takes effect.
 			step.location = *source.purge
 		}
+		var duplicate *history
+		if event.Row.Version == 1 {
+			duplicate = f.machine.findDuplicate(source.key)
+		}
+		if duplicate != nil && f.protocol.IsFinal(step.birth, step.location, evidence) {
+			// The event is delivered once, and its content depends on whether the other create stays.
+			step.birth, step.location = duplicate.getBirth(), duplicate.steps[0].location
+		}
 		if !f.protocol.IsFinal(step.birth, step.location, evidence) {
 			page.IsBlocked = f.hidesFinalSteps(tenant, logs)
 			return page, &step
@@ -138,8 +146,8 @@ func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *
 		if !source.isPurgeOrdered() {
 			event.resolveIDs(source)
 		}
-		if event.Row.Version == 1 {
-			event.DuplicateOf = f.machine.findDuplicateID(source.key, evidence)
+		if duplicate != nil {
+			event.DuplicateOf = duplicate.key.GetID().String()
 		}
 		reader.loadedSize += event.SizeVT()
 		page.Events, logs[site] = append(page.Events, event), logs[site][1:]

@@ -62,7 +62,7 @@ func (e *operationEvaluator) evaluateList(o *operation) {
 		// An envelope may have entered or left the page through a tentative step.
 		location := crosssite.StepLocation{Site: e.machine.options.Site, Position: e.findLastTentativeStep(o.ListQuery, page)}
 		e.operations.addFinalityWaiter(finalityWaiter{suspension: o.suspend(), location: location, page: page, onFinal: func() {
-			page.DependsOnOneSite = page.DependsOnOneSite || e.protocol.IsDetached
+			page.DependsOnOneSite = page.DependsOnOneSite || e.mayPeerLackFinalSteps()
 			e.operations.finishOperation(o, &Result{ListPage: page})
 		}})
 	case o.probeResult == nil && !e.peer.isAbsent && !e.lease.hasLease(o):
@@ -88,7 +88,7 @@ func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*histor
 	positions, lastPosition := scanListRows(e.machine.storage, query)
 	// A forked envelope may belong on any page of its tenant, by the branch that is not its chain. So may a partial chain.
 	isIncomplete := e.machine.hasForkWithPrefix(query.Tenant) || len(query.PartyEmailTerm) != 0 && !e.machine.header.IsBackfillComplete
-	page, reader := &ListPage{LastPosition: lastPosition, IsIncomplete: isIncomplete, DependsOnOneSite: e.protocol.IsDetached}, pageReader{histories: e.machine.histories}
+	page, reader := &ListPage{LastPosition: lastPosition, IsIncomplete: isIncomplete, DependsOnOneSite: e.mayPeerLackFinalSteps()}, pageReader{histories: e.machine.histories}
 	defer e.pages.recordPage(ids.Tenant(query.Tenant), &reader, e.environment.GetTime)
 	summarySize := 0
 	for index := range positions {
@@ -111,6 +111,10 @@ func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*histor
 		}
 	}
 	return page, hasOmission
+}
+
+func (e *operationEvaluator) mayPeerLackFinalSteps() bool {
+	return e.protocol.IsDetached || e.protocol.FinalPosition > e.peer.confirmedPosition
 }
 
 // mayOweActionFile reports whether a declaration could cut the chain of source back to an earlier version.

@@ -151,7 +151,7 @@ func (m *machine) voidStep(target *history, position uint64) {
 		return step.location.Site == m.options.Site && step.location.Position == position
 	})
 	if index >= 0 && !target.isPurged {
-		if m.header.Protocol.HasSoloGrant && m.isVersionActive(clusterversion.Recovery) {
+		if m.header.Protocol.IsGranted(position) && m.isVersionActive(clusterversion.Recovery) {
 			// The witness has forgotten the grant that made the steps final.
 			m.keepBranch(target, getEncodedSteps(target.steps[index:])...)
 		} else if index == 0 && !target.steps[0].location.IsBacklog {

@@ -13,10 +13,10 @@ import (
 const sessionVersionTimeout = 2 * time.Second
 
 // selectSessionVersion returns the highest final version of target, but at least o.SessionVersion. It returns 0 if o
-// must be a default read.
+// must be a default read, as in a group that may be an old copy.
 func (e *operationEvaluator) selectSessionVersion(o *operation, target *history) uint32 {
 	version := target.getVersion()
-	if o.SessionVersion == 0 || o.SessionVersion > version {
+	if o.SessionVersion == 0 || o.SessionVersion > version || e.protocol.IsUnconfirmed() || e.protocol.IsHeld() {
 		return 0
 	}
 	for evidence := e.peer.getEvidence(); version > o.SessionVersion && !e.protocol.IsFinal(target.getBirth(), target.steps[version-1].location, evidence); {

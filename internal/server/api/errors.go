@@ -55,6 +55,8 @@ type problemDocument struct {
 	Retryable    bool           `json:"retryable"`
 	Reason       problem.Reason `json:"reason,omitempty"`
 	IsNotApplied bool           `json:"not_applied,omitempty"`
+	// IsNotAppliedHere replaces IsNotApplied for an attempt that the other site may apply.
+	IsNotAppliedHere bool `json:"not_applied_here,omitempty"`
 }
 
 // newProblemDocument returns the public form of err. It reveals only the text of a *problem.Error.
@@ -81,7 +83,9 @@ func (c *call) newProblemDocument(err error) problemDocument {
 	}
 	if public.Code == problem.Unavailable {
 		document.Reason = cmp.Or(public.Reason, problem.ReasonInternal)
-		document.IsNotApplied = c.isEnvelopeWrite() && (public.IsNotApplied || !c.hasSubmittedWrite)
+		if c.isEnvelopeWrite() && (public.IsNotApplied || !c.hasSubmittedWrite) {
+			document.IsNotApplied, document.IsNotAppliedHere = !public.MayApplyAtPeer, public.MayApplyAtPeer
+		}
 	}
 	return document
 }

@@ -14,7 +14,7 @@ import (
 func (o *oracle) checkResult(r *request, result *shard.Result) (isRejection bool) {
 	code := problem.Code(result.Problem.GetCode())
 	// A 503 promises that the write never takes effect only if it is marked as not applied.
-	isFinal := code != problem.Unavailable || result.Problem.GetIsNotApplied()
+	isFinal := code != problem.Unavailable || result.Problem.GetIsNotApplied() && !result.Problem.GetMayApplyAtPeer()
 	// The workload's ids have valid check values before they are issued, so this answer must meet the conditions of 404.
 	if problem.Reason(result.Problem.GetReason()) == problem.ReasonEnvelopeMissing {
 		code = problem.NotFound
