@@ -14,10 +14,11 @@ The step that reaches the version deletes it. A shorter source does not lower th
 If the source is lost, `fork resolve` ends the wait and reports the missing steps as lost.
 
 **What failed.** The first version answered with the reason `restoring`. The repeated restore reads each envelope first, retried that 503 for a minute and gave up, so the script still failed with one envelope blocked.
-The reason is now `envelope_partial`, which a restore takes for a missing envelope. An atomic shipment was rejected on paper: a chain can have 128 MiB, and the mirror's queue holds 8.
+The reason is now `envelope_partial`, which a restore takes for a missing envelope. The script then passed. An atomic shipment was rejected on paper: a chain can have 128 MiB, and the mirror's queue holds 8.
 
 **Cost.** A partial envelope answers 503 until the restore is repeated. Each restored step has two more bytes, and the row is written and deleted once per envelope.
 Below version 6 the bug remains. A chain that release 0.3 has split and then expired is not repaired: a restore reports it as different from the backup, and only a new cluster takes it whole.
 
-**Tests.** `TestTakeoverInsideARestoredChainNeitherExpiresNorSignsIt` takes over at every position. `TestPartialChainIsNeitherReadNorListed`, `TestMergeOfAPartialChainStaysPartial`,
+**Tests.** The recovery model has the rule, with invariant 12 and the mutation `partial-chain-is-served`; it got them after the code.
+`TestTakeoverInsideARestoredChainNeitherExpiresNorSignsIt` takes over at every position. `TestPartialChainIsNeitherReadNorListed`, `TestMergeOfAPartialChainStaysPartial`,
 `TestResolutionOfAPartialChainReportsItsMissingSteps`, `TestRepeatedRestoreCompletesTheEnvelopesThatAFailoverHasSplit`.

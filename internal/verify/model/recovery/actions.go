@@ -266,6 +266,7 @@ func (w *world) applyProtocolAction(s *site, a action) (isApplied bool) {
 	case actionTransferBack:
 		w.appendMarker(s, crosssite.MarkerKind_MARKER_KIND_TRANSFER_BACK)
 	case actionResync:
+		s.protocol.KeepGrantedEntriesFinal()
 		w.appendMarker(s, crosssite.MarkerKind_MARKER_KIND_RESYNC)
 	case actionIssueLease:
 		w.issueLease(s)

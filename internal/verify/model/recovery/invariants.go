@@ -51,6 +51,9 @@ func (w *world) checkRead(s *site, index int) error {
 	if expected := w.shown[index] &^ w.unprotected; isAnswered && !w.isRollbackUnnoticed && !stored.getAncestry().hasAll(expected) {
 		return fmt.Errorf("2: %s reads steps %b of envelope %d after steps %b were shown", s.id, stored.getAncestry(), index, expected)
 	}
+	if isAnswered && stored.getAwaitedSteps() != 0 {
+		return fmt.Errorf("12: %s reads envelope %d without the steps %b of its restored chain", s.id, index, stored.getAwaitedSteps())
+	}
 	isProtected := len(stored.chain) > 0 || !w.sites[birth.Origin].wasRestoredToBeforeCut
 	if w.restoresWholeMachines && isAnswered && isProtected && !w.isLossReported && !w.isRollbackUnnoticed && !stored.getAncestry().hasAll(w.acknowledged[index]) {
 		return fmt.Errorf("10: %s reads steps %b of envelope %d without an operator, after steps %b were shown", s.id, stored.getAncestry(), index, w.acknowledged[index])

@@ -28,7 +28,7 @@ func (g *group) applyEntry(applied entry, location crosssite.StepLocation) {
 		target.birth = applied.birth
 		g.protocol.RecordBirth(applied.birth)
 	}
-	target.chain = append(slices.Clip(target.chain), storedStep{applied.ancestry, location})
+	target.chain = append(slices.Clip(target.chain), storedStep{applied.ancestry, location, applied.chainAncestry})
 }
 
 func (w *world) getBirth(s *site, index int) crosssite.Birth {
@@ -37,7 +37,9 @@ func (w *world) getBirth(s *site, index int) crosssite.Birth {
 
 // isAdmitted reports whether s answers a request for an envelope with anything but 503.
 func (w *world) isAdmitted(s *site, index int) bool {
-	return !w.mutation.downgradeSuspectFiles(s.protocol).IsInDoubt(w.getBirth(s, index), false) && (!s.envelopes[index].isForked() || w.mutation == forkIsServed)
+	stored := &s.envelopes[index]
+	return !w.mutation.downgradeSuspectFiles(s.protocol).IsInDoubt(w.getBirth(s, index), false) && (!stored.isForked() || w.mutation == forkIsServed) &&
+		(stored.getAwaitedSteps() == 0 || w.mutation == partialChainIsServed)
 }
 
 // listCreated returns the indexes of the envelopes with key that s has.

@@ -182,17 +182,20 @@ func (w *world) mergeEnvelope(owner, home *site, index int) {
 		w.violation = cmp.Or(w.violation, w.checkRestoredCreate(owner, index))
 	}
 	for _, step := range extension {
-		w.restoreStep(home, index, step.ancestry)
+		w.restoreStep(home, index, step.ancestry, extension[len(extension)-1].ancestry|extension[len(extension)-1].chainAncestry)
 	}
 	if branchSteps != 0 {
 		w.appendFork(home, index, branchSteps)
 	}
 }
 
-func (w *world) restoreStep(s *site, index int, ancestry stepSet) {
+func (w *world) restoreStep(s *site, index int, ancestry, chainAncestry stepSet) {
 	w.revivedSteps |= ancestry &^ w.everShown
 	s.protocol.AppendEntry()
-	w.writeEntry(s, entry{envelope: index, birth: w.getMergeBirth(s, index), parent: s.envelopes[index].getAncestry(), ancestry: ancestry, isBacklog: true, isRestored: true})
+	w.writeEntry(s, entry{
+		envelope: index, birth: w.getMergeBirth(s, index), parent: s.envelopes[index].getAncestry(), ancestry: ancestry, isBacklog: true, isRestored: true,
+		chainAncestry: chainAncestry | s.envelopes[index].getAwaitedSteps(),
+	})
 }
 
 func (w *world) appendFork(s *site, index int, branchSteps stepSet) {

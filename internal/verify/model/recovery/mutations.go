@@ -106,6 +106,8 @@ const (
 	outdatedDiskIsUnrefuted  mutation = "outdated-disk-is-unrefuted"
 	requestIsConfirmation    mutation = "request-is-confirmation"
 
+	partialChainIsServed mutation = "partial-chain-is-served"
+
 	keptCreateIsReleased           mutation = "kept-create-is-released"
 	mirroredCreateIsReleased       mutation = "mirrored-create-is-released"
 	doubtfulTakeoverReleasesCreate mutation = "doubtful-takeover-releases-create"
@@ -125,7 +127,7 @@ var mutations = []mutation{
 	emptyPeerOmitsDownNode, voidedCreateIsNotMerged, unprovenRunIsNotRecorded, oldDeclarationIsTrusted,
 	missedTakeoverVoidsOldLog, recordOverridesLoggedCreate, mergeIgnoresMissingVoter, restartForgetsMissingVoter,
 	sourceOrderIgnoresTerm, originIgnoresPeerMerge, unservedDetachKeepsCreate, voidedCreateIsMergedLate, seedIgnoresLostTakeover,
-	mergePrecedesTakeover, restoredMachineIsTrusted,
+	mergePrecedesTakeover, restoredMachineIsTrusted, partialChainIsServed,
 }
 
 // rollbackMutations need a budget with stale verdicts.

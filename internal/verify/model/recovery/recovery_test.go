@@ -20,6 +20,9 @@ func newBudget(faultCount, staleVerdictCount int) budget {
 // walkCount is the default number of random walks of each scenario.
 const walkCount = 1500
 
+// withdrawnCreateWalkCount finds the mutation of that scenario with any seed. walkCount finds it with half of the seeds.
+const withdrawnCreateWalkCount = 10 * walkCount
+
 // withdrawnCreate starts after site a has withdrawn a create that its backup holds as tentative.
 var withdrawnCreate = model{budget: budget{creates: 2, detaches: 2, faults: 1}, prefix: []action{
 	{actionCreate, ids.SiteA, 0}, {actionCreate, ids.SiteB, 0}, {actionBackUp, ids.SiteA, 0}, {actionDetach, ids.SiteB, 0}, {actionIngest, ids.SiteA, 0},
@@ -54,7 +57,6 @@ var scenarios = []struct {
 	mutations []mutation
 }{
 	{"1 fault", model{budget: newBudget(1, 0)}, []mutation{replacedVoterIsForgotten, lostDiskIsForgotten, requestIsConfirmation}},
-	{"withdrawn create", withdrawnCreate, nil},
 	{"2 faults", model{budget: newBudget(2, 0)}, nil},
 	{"2 faults and exact proofs", model{budget: newBudget(2, 0), hasExactProofs: true}, mutations},
 	{"3 faults", model{budget: newBudget(3, 0)}, []mutation{revokedTakeoverIsKept}},
@@ -73,6 +75,7 @@ var scenarios = []struct {
 }
 
 func TestInvariantsHold(t *testing.T) {
+	modeltest.RequireNoViolation(t, "withdrawn create", func() search.Result { return modeltest.WalkRandomly(withdrawnCreate, withdrawnCreateWalkCount) })
 	for _, scenario := range scenarios {
 		modeltest.RequireNoViolation(t, scenario.name, func() search.Result { return modeltest.WalkRandomly(scenario.model, walkCount) })
 	}
@@ -91,7 +94,7 @@ func TestMutationViolatesAnInvariant(t *testing.T) {
 func TestDefaultWalksFindARestoredWithdrawnCreate(t *testing.T) {
 	mutated := withdrawnCreate
 	mutated.mutation = attachedSourceSkipsVoidedCreates
-	result := modeltest.WalkRandomly(mutated, walkCount)
+	result := modeltest.WalkRandomly(mutated, withdrawnCreateWalkCount)
 	t.Log(result)
 	require.ErrorContains(t, result.Violation, "restores the voided create")
 }

@@ -32,6 +32,8 @@ type storedStep struct {
 	// ancestry holds the step and its predecessors, and so stands for its hash.
 	ancestry stepSet
 	location crosssite.StepLocation
+	// chainAncestry is the ancestry of the last step of the merge that has restored this one, or 0.
+	chainAncestry stepSet
 }
 
 // envelope is a group's copy. Its chain is never changed in place.
@@ -50,6 +52,14 @@ func (e *envelope) getAncestry() stepSet {
 
 func (e *envelope) isForked() bool { return e.branchSteps != 0 }
 
+// getAwaitedSteps returns the steps of a restored chain that follow the last of e.
+func (e *envelope) getAwaitedSteps() stepSet {
+	if len(e.chain) == 0 {
+		return 0
+	}
+	return e.chain[len(e.chain)-1].chainAncestry &^ e.getAncestry()
+}
+
 type entry struct {
 	position, hash uint64
 	marker         *crosssite.Marker
@@ -57,7 +67,7 @@ type entry struct {
 	birth          crosssite.Birth
 	// parent and ancestry are set for a step, and branchSteps for a fork.
 	parent, ancestry, branchSteps                        stepSet
-	voidedCreates                                        stepSet
+	voidedCreates, chainAncestry                         stepSet
 	isBacklog, isWithdrawable, hasPrecedence, isRestored bool
 }
 

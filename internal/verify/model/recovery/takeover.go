@@ -75,7 +75,7 @@ func (w *world) mergeSkippedStep(s *site, skipped *entry, doubt crosssite.Takeov
 	switch target := &s.envelopes[skipped.envelope]; {
 	case !doubt.IsPresent() || skipped.isWithdrawable || (target.getAncestry() | target.branchSteps).hasAll(skipped.ancestry):
 	case canAppendStep(w.getMergeBirth(s, skipped.envelope)) && skipped.parent == target.getAncestry():
-		w.restoreStep(s, skipped.envelope, skipped.ancestry)
+		w.restoreStep(s, skipped.envelope, skipped.ancestry, skipped.chainAncestry)
 	case doubt.IsLossPossible():
 		w.appendFork(s, skipped.envelope, skipped.ancestry)
 	}
