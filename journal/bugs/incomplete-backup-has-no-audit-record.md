@@ -12,4 +12,4 @@
 
 **Cost.** The first read of an hour at each node waits for the record.
 
-**Alternatives and limits.** A run now stores the record of its own reads. `TestBackupKeepsWhatRolledBackClusterHasLost` counts those among the vanished envelopes, and `TestPruneWaitsForRunThatHasStoredOnlySharedFile` pauses at its own envelope instead of the first.
+**Alternatives and limits.** At first a 404 left the shared record without an outcome, so every read of a restore into an empty cluster wrote the spool again. It now counts as a success. A run now stores the record of its own reads. `TestBackupKeepsWhatRolledBackClusterHasLost` counts those among the vanished envelopes, and `TestPruneWaitsForRunThatHasStoredOnlySharedFile` pauses at its own envelope instead of the first.

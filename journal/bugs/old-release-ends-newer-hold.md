@@ -8,7 +8,7 @@
 
 **Fix.** A placement is a random id of the receiving node's process and a sequence number, and a release names those that it has read. The rule is in [holds](../holds.md#placements-from-cluster-version-6). Between two placements of release 0.3, a merged release now ends a live one only if their revisions are equal. A condition (`Serafin-Holds-Revision`) above the policy's revision is from a lost history, and gets 409.
 
-**Tests.** `TestMergedReleaseEndsOnlyThePlacementThatItHasRead`, `TestJoinKeepsEveryPlacementThatNoReleaseHasRead`, `TestRevisionOfLostHistoryReleasesNothing`. The first fails without the fix. The finder's script passed in each run that reached its verdict: the hold stayed, and the purge got 409. About half of the runs ended earlier, because one shard stayed under-replicated after the newer disk had returned. The script had also ended in its setup once on release 0.3.
+**Tests.** `TestMergedReleaseEndsOnlyThePlacementThatItHasRead`, `TestJoinKeepsEveryPlacementThatNoReleaseHasRead`, `TestRevisionOfLostHistoryReleasesNothing`. The first fails without the fix. The finder's script passed in both runs that reached its verdict: the hold stayed, and the purge got 409. Five other runs ended earlier, because one group stayed under-replicated for 60 s after the newer disk had returned. On release 0.3, one of four runs ended so, and three lost the hold.
 
 **Cost.** A new field, and cluster version 6. If release 0.3 renewed and released a hold, and only a merged disk knows that, the hold stays until it is released again.
 

@@ -16,6 +16,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/backupapi"
 	"serafin.example/store/internal/domain/custody"
+	"serafin.example/store/internal/store/auditlog"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -62,15 +63,14 @@ func TestOperatorTokenAloneRestoresNoUnsealedRecord(t *testing.T) {
 func TestFirstReadOfBackupHasAuditRecord(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		key, operator := getEnvelopeKey(t, s.CreateEnvelope("a")), newBackupFixture(t).newSession(s.Cluster).Cluster
+		// A restore into an empty cluster reads only unknown envelopes.
 		for index := range 10 {
-			_, err := operator.ReadRecord(t.Context(), ids.SiteA, key)
-			require.NoError(t, err)
-			_, err = operator.ReadRecord(t.Context(), ids.SiteA, ids.NewEnvelopeKey(ids.NewTenant(fmt.Sprint(index)), key.GetID()))
+			_, err := operator.ReadRecord(t.Context(), ids.SiteA, ids.NewEnvelopeKey(ids.NewTenant(fmt.Sprint(index)), key.GetID()))
 			require.NoError(t, err)
 		}
 		records := listAuditRecords(t, s, "b", "operation=backup")
 		require.Len(t, records, 1)
-		require.Equal(t, "read", records[0].Detail)
+		require.Equal(t, []any{"read", auditlog.Succeeded}, []any{records[0].Detail, records[0].Outcome})
 	}, withOneShard)
 }
 

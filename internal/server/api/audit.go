@@ -29,6 +29,8 @@ type auditState struct {
 	record auditlog.Record
 	// finish is nil until the record is durable.
 	finish auditlog.FinishFunc
+	// isSharedRead makes a 404 a success. Until one, each request that shares the record writes it again.
+	isSharedRead bool
 	// code is that of the request's error.
 	code problem.Code
 }
@@ -91,7 +93,7 @@ func (c *call) runAudited(audit *Audit, handle func(*call) error) (err error) {
 	if c.audit.finish, err = c.AuditLog.BeginOperation(c.ctx, c.audit.record, options); err != nil {
 		return err
 	}
-	if !audit.IsBulk || c.isRead() {
+	if c.audit.isSharedRead = audit.IsBulk && c.isRead(); !audit.IsBulk || c.audit.isSharedRead {
 		c.audit.record.Operation = ""
 	}
 	if c.identity.IsOperator {
@@ -123,7 +125,7 @@ func (c *call) describeRequest(audit *Audit) error {
 func (c *call) finishAudit(status int) {
 	state, outcome := c.audit, auditlog.Unknown
 	switch c.audit = nil; {
-	case status >= http.StatusOK && status < http.StatusBadRequest:
+	case status >= http.StatusOK && status < http.StatusBadRequest, status == http.StatusNotFound && state.isSharedRead:
 		outcome = auditlog.Succeeded
 	case status >= http.StatusBadRequest && status < http.StatusInternalServerError:
 		outcome = auditlog.Refused

@@ -55,10 +55,14 @@ func (s *fakeStore) runLocked(ctx context.Context, operation func() error) error
 	return operation()
 }
 
-func (s *fakeStore) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string, _ int64) error {
+func (s *fakeStore) PlaceHold(ctx context.Context, key ids.EnvelopeKey, name string, seenRevision int64) error {
 	return s.runLocked(ctx, func() error {
 		target := s.envelopes[key]
-		target.policy = custody.Join(target.policy, target.policy.NewPlacement(name, 0))
+		change, failure := target.policy.PlaceHold(name, custody.NewPlacementSource().NewPlacement(), seenRevision, 0)
+		if failure != nil {
+			return failure
+		}
+		target.policy = custody.Join(target.policy, change)
 		return nil
 	})
 }
@@ -75,7 +79,7 @@ func (s *fakeStore) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, name s
 			return conflict
 		}
 		if hold != nil {
-			hold.ReleasedRevision = hold.PlacedRevision
+			s.envelopes[key].policy = custody.Join(s.envelopes[key].policy, &custody.Policy{Restrictions: []*custody.Restriction{hold.NewRelease()}})
 		}
 		return nil
 	})

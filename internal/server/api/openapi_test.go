@@ -214,6 +214,7 @@ func TestServerMatchesDocument(t *testing.T) {
 	checkAll(200, holds)
 	checkAll(409, release.withHeaders(headers{holdsRevisionHeaderName: "0"}))
 	checkAll(204, release.withHeaders(headers{holdsRevisionHeaderName: "1"}), release)
+	checkAll(409, hold.withHeaders(headers{holdsRevisionHeaderName: "0"}))
 	checkAll(400, hold.withPath(hold.path+"%0A"), release.withHeaders(headers{holdsRevisionHeaderName: "-1"}))
 	checkAll(404, holds.withPath("/v1/envelopes/unknown/holds"), hold.withPath("/v1/envelopes/unknown/holds/case"), release.withPath("/v1/envelopes/unknown/holds/case"))
 	checkAll(201, put, post, create, asMultipart(create))
