@@ -20,6 +20,8 @@ A 409 now names the successor and its hash. That is the way out for an envelope 
 **Rejected on paper.** Making the re-attached original current in every case drops a signature from the document. Refusing it in every case breaks programs that never use `replaces`,
 such as one whose parties attach their own `photo.jpg` in turn.
 
+**What failed.** The history checker still had the old rule, and reported the new 409 in one random schedule, whose workload had attached a popular file again. It now has its own implementation of the new one, with two planted errors.
+
 **Cost.** A program that attaches a stale version under the document's name gets 409. In an envelope that has used `replaces`, every action with a file computes the fold: about 3 ms at the limit of files.
 
 **Tests.** `TestReattachedFileCountsUnderItsNameFromCorrectedRules`, which also pins the results of version 5, and `TestReplacedFileCannotBecomeTheLastOfItsName`.

@@ -39,3 +39,10 @@ func (b *builder) newReplacement(partyID string, replaced *operation) *history.R
 	request.Files, request.IsMultipart, request.Replaces = []history.File{history.NewFile(16)}, true, replaced.Request.Files[0].Hash
 	return request
 }
+
+// newReattachment attaches the first file of earlier again, without a precondition.
+func (b *builder) newReattachment(partyID string, earlier *operation) *history.Request {
+	request := b.newRequest(client.StepSign, partyID)
+	request.Files = earlier.Request.Files[:1]
+	return request
+}

@@ -17,6 +17,7 @@ var legalHistories = []historyCase{
 	{"conflict on a replaced file", func(b *builder, create *operation) {
 		first := b.applyWrite("a", testID, b.newReplacement("p1", create))
 		b.rejectAction(b.newReplacement("p2", create), client.CodeVersionConflict)
+		b.rejectAction(b.newReattachment("p2", create), client.CodeVersionConflict)
 		b.applyWrite("a", testID, b.newReplacement("p2", first))
 		b.auditEnvelope()
 	}},

@@ -150,6 +150,10 @@ var plantedBugs = map[string][]historyCase{
 			b.rejectAction(b.newReplacement("p1", create), client.CodeVersionConflict)
 			b.auditEnvelope()
 		}},
+		{"conflict on a current file that is attached again", func(b *builder, create *operation) {
+			b.rejectAction(b.newReattachment("p2", b.applyWrite("a", testID, b.newReplacement("p1", create))), client.CodeVersionConflict)
+			b.auditEnvelope()
+		}},
 		{"stale rejection", func(b *builder, _ *operation) {
 			b.signEnvelope("p1")
 			b.rejectAction(b.newRequest(client.StepSign, "p2"), client.CodeInvalidTransition)
@@ -212,6 +216,11 @@ var plantedBugs = map[string][]historyCase{
 		{"file replaced twice", func(b *builder, create *operation) {
 			b.applyWrite("a", testID, b.newReplacement("p1", create))
 			b.applyWrite("a", testID, b.newReplacement("p2", create))
+			b.readEnvelope("a")
+		}},
+		{"replaced file as the last of its name", func(b *builder, create *operation) {
+			b.applyWrite("a", testID, b.newReplacement("p1", create))
+			b.applyWrite("a", testID, b.newReattachment("p2", create))
 			b.readEnvelope("a")
 		}},
 		{"step of another party", func(b *builder, _ *operation) {
