@@ -10,6 +10,6 @@
 
 **Tests.** `TestLateDuplicateOfPlacementKeepsHoldReleased`, `TestLateAttemptOfPlacementChangesNothing`, `TestChangeOfHoldWhoseClientLeftDuringAPauseIsRefused`. The first fails without the fix. The finder's script passes.
 
-**Cost.** `PlaceHold` sends one more `GET`.
+**Cost.** `PlaceHold` sends one more `GET`, so for a purged envelope it reports the purge before an invalid name. `TestHoldPreventsPurgeUntilItsRelease` now tries that name on an open envelope.
 
 **Alternatives and limits.** A placement id from the client was rejected on paper: each run of the CLI would add a writer to the policy for good. A request without the header, behind a proxy that keeps its connection open, can still take effect late.

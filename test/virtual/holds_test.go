@@ -90,10 +90,10 @@ func TestHoldPreventsPurgeUntilItsRelease(t *testing.T) {
 		requireHolds(t, s, "a", id)
 		s.WaitForSuccess("b", s.NewPurge(id))
 		requireCode(t, client.CodePurged, away.PlaceHold(ctx, id, name))
-		requireCode(t, client.CodeInvalidRequest, away.PlaceHold(ctx, id, "line\nbreak"))
 		requireCode(t, client.CodeNotFound, away.PlaceHold(ctx, ids.EnvelopeID{}.String(), name))
 
 		open := s.CreateEnvelope("b")
+		requireCode(t, client.CodeInvalidRequest, away.PlaceHold(ctx, open, "line\nbreak"))
 		for index := range 100 {
 			require.NoError(t, away.PlaceHold(ctx, open, fmt.Sprint(index)))
 		}
