@@ -82,3 +82,51 @@ func TestRebuildKeepsAnUploadWhoseCopiesWereRepairedAndRestored(t *testing.T) {
 		s.WaitForSuccess("a", s.NewDownload(file))
 	}, func(options *testcluster.Options) { options.ShardCount, options.FileGracePeriod = 2, 24*time.Hour })
 }
+
+func TestRestoredFileDirectoriesDoNotReviveAPurgedFile(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		const directory = virtualcluster.DataDirectory + "/files"
+		_, referenced := createWithCopiesOn(t, s)
+		envelopeID, purged := createWithCopiesOn(t, s)
+		backups := map[string]vfs.FS{"a2": vfs.NewMem(), "a3": vfs.NewMem()}
+		restartNodes := func(access func(disk, backup vfs.FS) error) {
+			for node, backup := range backups {
+				s.InjectFaults("stop " + node)
+				require.NoError(t, s.Virtual.AccessDisks(node, func(disk vfs.FS) error { return access(disk, backup) }))
+			}
+			s.InjectFaults("start a")
+			s.WaitUntilHealthy()
+		}
+		restartNodes(func(disk, backup vfs.FS) error {
+			_, err := vfs.Clone(disk, backup, directory, directory)
+			return err
+		})
+		purgeAndWaitForDelete(s, envelopeID, purged)
+		restartNodes(func(disk, backup vfs.FS) error {
+			require.NoError(t, disk.RemoveAll(directory))
+			_, err := vfs.Clone(backup, disk, directory, directory)
+			return err
+		})
+		s.WaitUntil("the file is unknown again", func() error {
+			download := s.SendOnce("a2", s.NewDownload(purged))
+			require.NotEqual(t, http.StatusOK, download.Status, "the purged file is served")
+			return checkNotFound(download)
+		})
+		s.WaitForSuccess("a", s.NewDownload(referenced))
+	}, useShortGracePeriod)
+}
+
+func TestWriteThatACutHasDelayedDoesNotReviveAFile(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		s.WaitForSuccess("a1", s.NewUpload(history.NewFile(scenario.SmallFileSize)))
+		s.InjectFaults("cut a3 a1", "cut a3 a2")
+		file := history.NewFile(scenario.SmallFileSize)
+		s.WaitForSuccess("a1", s.NewUpload(file))
+		s.WaitUntil("both sites have deleted the file", func() error { return checkNotFound(s.SendOnce("a1", s.NewDownload(file))) })
+		s.InjectFaults("heal")
+		for range 20 {
+			time.Sleep(200 * time.Millisecond)
+			require.NotEqual(t, http.StatusOK, s.SendOnce("a1", s.NewDownload(file)).Status, "the deleted file is served")
+		}
+	}, useFastReplacement(3))
+}

@@ -24,6 +24,7 @@ type environment struct {
 	groups  *groupTable
 	verdict verdictSignal
 	cleanup cleanupState
+	stalls  stallGuard
 	// pendingUploads has the files of this node's uploads that may lack their third holder.
 	pendingUploads waiterTable
 

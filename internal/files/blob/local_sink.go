@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 
 	"serafin.example/store/internal/base/ids"
@@ -53,8 +54,9 @@ func (l *localSink) Commit(ctx context.Context, last iobuffer.Shared, done func(
 		err = l.writeChunk(l.pending.Size)
 	}
 	var isNew bool
-	if err == nil {
-		isNew, err = l.writer.Commit(l.local.options.Packs.GetTime(), l.local.getWriteOrigin(l.stamp))
+	uploadTime := l.local.options.Packs.GetTime()
+	if err = cmp.Or(err, l.local.checkNoRecentStall()); err == nil {
+		isNew, err = l.writer.Commit(uploadTime, l.local.getWriteOrigin(l.stamp))
 	}
 	if err == nil {
 		err = l.local.checkPlacement(l.key, l.stamp, l.local.recordArrival(l.key, l.stamp))

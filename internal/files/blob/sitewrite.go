@@ -180,6 +180,11 @@ func (w *siteWrite) Abort() {
 
 // Commit never blocks. It continues after ctx has ended, except to copy a large file again.
 func (w *siteWrite) Commit(ctx context.Context, last iobuffer.Shared, done func([]byte, error)) {
+	if err := w.quorum.checkNoRecentStall(); err != nil {
+		w.Abort()
+		done(nil, newUnavailableError(problem.ReasonNoQuorum, "the file could not be stored on enough nodes", err))
+		return
+	}
 	w.retainSegment(last)
 	w.ctx, w.done, w.span, w.startTime = ctx, done, timing.StartSpan(ctx), time.Now()
 	w.quorum.writes[getSlotIndex(w.key)].Store(w)

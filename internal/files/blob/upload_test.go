@@ -66,7 +66,7 @@ func requireNoReservations(c *testCluster) {
 				size int64
 			}{
 				{node.Peer.fetchBudget, maxFetchBytes}, {node.Backlog.drainWrites, maxDrainWriteBytes},
-				{node.tasks, maxTaskCount - 7}, // The loops of probes, repair, moves, the scrub, lost files, their exchange and the clock lag are tasks.
+				{node.tasks, maxTaskCount - 8}, // The loops of probes, repair, moves, the scrub, lost files, their exchange, stalls and the clock lag are tasks.
 			} {
 				require.True(t, budget.semaphore.TryAcquire(budget.size), "node %s, budget of size %d", id, budget.size)
 				budget.semaphore.Release(budget.size)

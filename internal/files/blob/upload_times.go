@@ -18,6 +18,9 @@ import (
 // renewFiles lowers the age of each held file to at most the listed one.
 func (r *LocalReplica) renewFiles(files []*ListedFile) error {
 	copies, now := make([]pack.Copy, len(files)), r.options.Packs.GetTime()
+	if err := r.checkNoRecentStall(); err != nil {
+		return err
+	}
 	for index, file := range files {
 		if len(file.Key) != ids.FileKeyLength {
 			return fmt.Errorf("key %d of a renewal has %d bytes, expected %d", index, len(file.Key), ids.FileKeyLength)

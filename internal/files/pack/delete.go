@@ -41,20 +41,26 @@ func (s *Store) CanDelete(key ids.FileKey, condition DeleteCondition) (bool, err
 	return err == nil && s.meetsCondition(e, condition) && !s.index.mayBePinned(key, condition.Epoch), err
 }
 
-// Delete is DeleteFiles for one file.
+// Delete is DeleteFiles for one file, but leaves the counter of deletes to RunScrub or Close.
 func (s *Store) Delete(key ids.FileKey, epoch uint64, uploadedBefore time.Time) (isDeleted bool, err error) {
-	results, err := s.DeleteFiles([]ids.FileKey{key}, DeleteCondition{Epoch: epoch, UploadedBefore: uploadedBefore})
+	results, err := s.commitDeletes([]ids.FileKey{key}, DeleteCondition{Epoch: epoch, UploadedBefore: uploadedBefore})
 	return err == nil && results[0], err
 }
 
 // DeleteFiles returns true for each file that is durably absent, also if it was not held, and false if
 // condition may not hold for it. Check and delete are atomic. After an error any file may be deleted.
 func (s *Store) DeleteFiles(keys []ids.FileKey, condition DeleteCondition) (isDeleted []bool, err error) {
+	defer s.saveDeleteCounterOrWarn()
+	return s.commitDeletes(keys, condition)
+}
+
+func (s *Store) commitDeletes(keys []ids.FileKey, condition DeleteCondition) (isDeleted []bool, err error) {
 	requests := make([]*request, len(keys))
 	for index, key := range keys {
 		requests[index] = &request{condition: condition}
 		requests[index].header = header{kind: kindDelete, key: key}
 	}
+	defer s.deletes.isOutdated.Store(true)
 	if err := s.commitAndWait(requests...); err != nil {
 		return nil, err
 	}

@@ -80,7 +80,7 @@ func (s *Store) RunScrub(ctx context.Context, guard ScrubGuard) {
 		s.RestoreActivePack()
 		var checkErr, stepErr error
 		if !time.Now().Before(checkTime) {
-			checkErr = errors.Join(scrub.checkPacks(ctx), scrub.checkStreamedPacks(ctx))
+			checkErr = errors.Join(scrub.checkPacks(ctx), scrub.checkStreamedPacks(ctx), s.saveDeleteCounter())
 			checkTime = time.Now().Add(packCheckInterval)
 		}
 		if !time.Now().Before(stepTime) {

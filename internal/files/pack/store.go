@@ -51,6 +51,8 @@ type Options struct {
 	// FS defaults to vfs.Default.
 	FS        vfs.FS
 	Directory string
+	// DeleteCounterPath is a file outside Directory, by which Open detects a restore of Directory alone. It may be empty.
+	DeleteCounterPath string
 	// Log makes small batches durable. Without it each one syncs its pack. The caller closes it after the Store.
 	Log *wal.Log
 	// OnFatal is called at most once, after a failed sync or when the index is found damaged. No write
@@ -107,6 +109,7 @@ type Store struct {
 	spaceMonitor spaceMonitor
 	restore      restoreState
 	clockLags    clockLagTable
+	deletes      deleteCounter
 
 	// compactionMutex lets one pack be compacted at a time.
 	compactionMutex sync.Mutex
@@ -178,6 +181,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 	}
 	s.loadWatermark()
 	s.loadClockLags()
+	s.loadDeleteCounter(options.DeleteCounterPath)
 	s.startCommitter(checkpointer, options.Log, redo, lock)
 	return s, nil
 }
@@ -200,6 +204,7 @@ func (s *Store) startCommitter(checkpointer *checkpointer, writeAheadLog *wal.Lo
 	s.closeOnce = sync.OnceValue(func() error {
 		s.queue.close()
 		err := <-c.result
+		s.saveDeleteCounterOrWarn()
 		s.isClosed.Store(true)
 		s.files.close()
 		return errors.Join(err, s.index.db.close(), lock.Close())

@@ -65,6 +65,8 @@ type connection struct {
 	progress connectionProgress
 	// hasDroppedCall is set on an inbound connection once a call has been dropped because of isolation.
 	hasDroppedCall atomic.Bool
+	// isSilent is set by ResetSilentInboundConnections, and cleared by each read of an inbound connection.
+	isSilent atomic.Bool
 
 	mutex sync.Mutex
 	// writer is nil until the handshake has completed.

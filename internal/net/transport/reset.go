@@ -33,14 +33,27 @@ func (t *Transport) ResetOldConnections(node ids.NodeID, minAge time.Duration, i
 // resetConnectionsWithDroppedCalls fails the dropped calls at their callers, where they would otherwise count as
 // pending until their timeout.
 func (t *Transport) resetConnectionsWithDroppedCalls() {
-	t.mutex.RLock()
-	connections := slices.Collect(maps.Keys(t.inbound))
-	t.mutex.RUnlock()
-	for _, inbound := range connections {
+	for _, inbound := range t.listInboundConnections() {
 		if inbound.hasDroppedCall.Load() {
 			inbound.fail(errReset)
 		}
 	}
+}
+
+// ResetSilentInboundConnections closes the connections from the selected nodes that have received nothing since its previous call.
+// Requests that the network still holds for them are then never served.
+func (t *Transport) ResetSilentInboundConnections(isSelected func(ids.NodeID) bool) {
+	for _, inbound := range t.listInboundConnections() {
+		if inbound.isSilent.Swap(true) && isSelected(inbound.peer) {
+			inbound.fail(errReset)
+		}
+	}
+}
+
+func (t *Transport) listInboundConnections() []*connection {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Collect(maps.Keys(t.inbound))
 }
 
 // WatchConnection returns a function that reports whether the current connection to node on channel is still open.

@@ -157,7 +157,10 @@ func (t *Transport) serveInbound(tcp net.Conn, handshake *tcpsocket.TrackedConne
 	if channel == ChannelBulkStream {
 		tcpsocket.EnlargeReceiveBuffer(tcp)
 	}
-	raw.onRead = t.trackReadTime(route{peer, channel}, inbound, monitor.expectResponse)
+	raw.onRead = t.trackReadTime(route{peer, channel}, inbound, func() {
+		inbound.isSilent.Store(false)
+		monitor.expectResponse()
+	})
 	monitor.expectResponse() // The handshake may have read the first frames already.
 	return t.runVersionedSession(&session{
 		connection: inbound, tcp: tcp, socket: raw, secure: secure, onWrite: monitor.recordResponse,

@@ -50,6 +50,7 @@ func (n *node) openStorage() error {
 func (n *node) openFileStore() (*pack.Store, error) {
 	return pack.Open(pack.Options{
 		FS: n.environment.FS, Log: n.log, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: n.stopProcess, Background: n.background,
+		DeleteCounterPath: filepath.Join(n.dataDirectory, "file-delete-counter"),
 	})
 }
 
