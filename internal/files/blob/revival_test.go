@@ -128,7 +128,17 @@ func TestUploadFromBeforeTheStartIsMeasuredByTheAgreedTime(t *testing.T) {
 			var isCertain atomic.Bool
 			c.readAgreedTime = func() (time.Time, bool) { return time.Now().Add(downtime), isCertain.Load() }
 			c.startNode(holder)
-			c.requireUncertain(file)
+			// Until a node has connected to the holder again, the other two answers rule the file out.
+			for _, node := range c.siteNodes[ids.SiteA] {
+				var found location
+				c.waitUntil(func(t *assert.CollectT) {
+					locations, err := c.nodes[node].Quorum.collectEvidence(c.ctx, []ids.FileKey{file.Key})
+					require.NoError(t, err)
+					found = locations[0]
+					require.True(t, found.hasAnswerFrom(holder))
+				})
+				require.Equal(t, existenceUncertain, found.getExistence())
+			}
 			isCertain.Store(true)
 			c.waitForReplicas(ids.SiteA, file)
 			c.requireDeleted(file, downtime > 0)
