@@ -192,7 +192,7 @@ func recordHistory(ctx context.Context, directory string, flags checkFlags) (*hi
 	options.ProxiesInsideSites = flags.trial.PartitionsSites
 	runTrial, siteSizes := trial.RunLocal, randomSiteSizes
 	if flags.sweepsStorage {
-		runTrial, siteSizes = trial.RunStorageCase, storageSiteSizes
+		runTrial, siteSizes, flags.trial.ListStepHashes = trial.RunStorageCase, storageSiteSizes, listStepHashes
 	}
 	options.NodesPerSite = cmp.Or(flags.nodesPerSite, siteSizes[flags.trial.Workload.Seed%uint64(len(siteSizes))])
 	ctx, abortRun := context.WithCancelCause(ctx)

@@ -15,6 +15,8 @@ type DiskLoss struct {
 	// RequestIDs and Files hold what had been sent by then, had no two_site answer, and was on no intact disk.
 	RequestIDs map[string]bool
 	Files      map[client.Hash]TenantFile
+	// StoredSteps holds the hashes of the steps that an intact disk had. It decides where the id of a request cannot.
+	StoredSteps map[client.Hash]bool
 }
 
 // TenantFile is a file and its owner.

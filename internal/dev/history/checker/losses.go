@@ -24,7 +24,7 @@ type loss struct {
 }
 
 // lacksCopy reports whether the step of a request may have no copy left. An expiry has no request to search the disks for,
-// and the steps of a bulk void share theirs.
+// and the steps of a bulk void share theirs. For a step that an answer has shown, StoredSteps then decides.
 func (l loss) lacksCopy(requestID string) bool {
 	return l.isTotal || requestID == "" || history.IsBulkVoidID(requestID) || l.RequestIDs[requestID]
 }
@@ -90,7 +90,7 @@ func (l loss) listLostAnswers(recorded *history.History) map[*operation]bool {
 			if o.Request != nil {
 				step.RequestID = o.Request.ID
 			}
-			isLost[o] = (o.Site == l.Site || step.Site == l.Site) && l.lacksCopy(step.RequestID) && !survivingSteps[o.Result.StepHash]
+			isLost[o] = (o.Site == l.Site || step.Site == l.Site) && l.lacksCopy(step.RequestID) && !l.StoredSteps[o.Result.StepHash] && !survivingSteps[o.Result.StepHash]
 		}
 	}
 	return isLost

@@ -61,6 +61,11 @@ func TestDiskLossExcusesOnlyStepsWithoutCopy(t *testing.T) {
 			b.runDuringFault(siteLoss, func() { b.rejectAction(b.newRequest(client.StepView, "p1"), client.CodeUnavailable) })
 			b.readEvents(1)
 		}},
+		{"step whose hash is on a disk is lost", "single_site_durability", func(b *builder, view *operation) {
+			b.loseDisks(view)
+			b.DiskLosses[0].StoredSteps = map[client.Hash]bool{view.Result.StepHash: true}
+			b.dropLastStep()
+		}},
 		{"step with a copy is lost", "single_site_durability", func(b *builder, _ *operation) { b.loseDisks(); b.dropLastStep() }},
 		{"step before the one without a copy is lost", "single_site_durability", func(b *builder, _ *operation) {
 			sign := b.signEnvelope("p1")

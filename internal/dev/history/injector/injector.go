@@ -44,6 +44,8 @@ type Injector struct {
 	OptionalFaults
 	// OverloadedLinkMbit, if positive, is the cap of the link, which InjectRandomFaults then also overloads.
 	OverloadedLinkMbit int
+	// ListStepHashes reads the steps in a disposable copy of a node's data directory. InjectStorageCase requires it.
+	ListStepHashes func(configDirectory, dataDirectory string) ([][]byte, error)
 
 	directory string
 	recorder  *history.Recorder

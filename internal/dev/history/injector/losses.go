@@ -2,6 +2,8 @@ package injector
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 	"strings"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/internal/dev/history"
 )
 
@@ -56,8 +59,8 @@ func (i *Injector) listIntactFiles(site string, isIntact func(node string) bool)
 
 // recordDiskLoss records which of the writes so far have no copy on an intact disk. damagedPaths holds the damaged
 // file of a node, by the node's name.
-func (i *Injector) recordDiskLoss(site string, damagedPaths map[string]string) {
-	loss := history.DiskLoss{Site: site, Time: i.recorder.GetTime()}
+func (i *Injector) recordDiskLoss(site string, damagedPaths map[string]string) error {
+	loss := history.DiskLoss{Site: site, Time: i.recorder.GetTime(), StoredSteps: map[client.Hash]bool{}}
 	requestIDs, files := i.recorder.ListSentData()
 	isUndamaged := func(node string) bool { return damagedPaths[node] == "" }
 	hasIntactRecords := func(node string) bool {
@@ -69,6 +72,11 @@ func (i *Injector) recordDiskLoss(site string, damagedPaths map[string]string) {
 		paths := i.listIntactFiles(site, func(name string) bool { return name == node.Name && hasIntactRecords(name) })
 		absentIDs, lateIDs := findAbsentRequests(requestIDs, paths), listRequestsAnsweredAfterKill(recorded, node.Name)
 		maps.DeleteFunc(loss.RequestIDs, func(id string, _ bool) bool { return !absentIDs[id] && !lateIDs[id] })
+		if hasIntactRecords(node.Name) {
+			if err := i.addStoredSteps(loss.StoredSteps, node); err != nil {
+				return err
+			}
+		}
 	}
 	loss.Files = findAbsentFiles(files, i.listIntactFiles(site, isUndamaged))
 	// A two_site answer promises a copy at the other site, so nothing excuses the absence of that copy.
@@ -85,10 +93,41 @@ func (i *Injector) recordDiskLoss(site string, damagedPaths map[string]string) {
 		}
 	}
 	i.recorder.AddDiskLoss(loss)
+	return nil
+}
+
+// addStoredSteps adds the steps on the mounted and the unmounted disk of node to isStored.
+func (i *Injector) addStoredSteps(isStored map[client.Hash]bool, node clusterfile.Node) error {
+	for _, directory := range []string{node.DataDirectory, node.DataDirectory + unmountedSuffix} {
+		if len(listFiles(directory)) == 0 {
+			continue
+		}
+		copyDirectory := directory + ".inspected"
+		copyErr := copyPath(directory, copyDirectory)
+		hashes, err := i.ListStepHashes(filepath.Join(i.directory, "config", node.Name), copyDirectory)
+		// A running node changes its files during the copy. Its steps are then found only by their requests' ids.
+		if !i.isStopped(node.Name) {
+			copyErr, err = nil, nil
+		}
+		if err := errors.Join(copyErr, err, os.RemoveAll(copyDirectory)); err != nil {
+			return fmt.Errorf("list the steps of node %s: %w", node.Name, err)
+		}
+		for _, hash := range hashes {
+			isStored[client.Hash(hash)] = true
+		}
+	}
+	return nil
+}
+
+func (i *Injector) isStopped(node string) bool {
+	return slices.ContainsFunc(i.recorder.ListFaults(), func(fault history.Fault) bool {
+		return fault.EndsProcess() && fault.Target == node && fault.End == history.Forever
+	})
 }
 
 // listRequestsAnsweredAfterKill returns the requests whose step no answer had shown when node, which is still down, was
 // killed. The node's disk may have such an id only in an entry that was never committed, while a retry made the step.
+// Only the hash of such a step shows a copy.
 func listRequestsAnsweredAfterKill(recorded *history.History, node string) map[string]bool {
 	index := slices.IndexFunc(recorded.Faults, func(fault history.Fault) bool {
 		return fault.Kind == history.Kill && fault.Target == node && fault.End == history.Forever

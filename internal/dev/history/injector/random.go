@@ -43,6 +43,8 @@ type schedule struct {
 	// siteMutex keeps `serafin site recover`, which gives up on silent nodes, apart from the faults of whole sites.
 	// The recoveries of both sites share it, because each may wait for the other.
 	siteMutex sharedMutex
+	// These keep it apart from the faults of the witness and of the link, so that it never ends a wait that their end would.
+	witnessMutex, linkMutex sharedMutex
 }
 
 // track is a series of episodes. The tracks run independently, so their faults overlap.
@@ -75,7 +77,7 @@ func (i *Injector) InjectRandomFaults(ctx context.Context, seed uint64, recovery
 func (s *schedule) listTracks(meanGap time.Duration) []track {
 	tracks := []track{
 		{s.failSite, meanGap},
-		{func(random *rand.Rand) error { return s.applyShared(random, drawLinkEpisode(random)) }, meanGap},
+		{s.failLink, meanGap},
 		{s.failWitness, meanGap},
 		{s.changeMode, procedureGapFactor * meanGap},
 	}
@@ -185,11 +187,16 @@ func (s *schedule) superviseRepair(site string, startTime time.Duration) {
 		if !mayNeedOperator() {
 			continue
 		}
-		s.siteMutex.lockShared()
+		mutexes := []*sharedMutex{&s.siteMutex, &s.witnessMutex, &s.linkMutex}
+		for _, mutex := range mutexes {
+			mutex.lockShared()
+		}
 		if s.AreShardsWaiting(s.procedureContext, site) {
 			s.RequireCommand(s.procedureContext, history.Forever, history.Recover, site)
 		}
-		s.siteMutex.unlockShared()
+		for _, mutex := range mutexes {
+			mutex.unlockShared()
+		}
 	}
 }
 
@@ -198,8 +205,19 @@ func (s *schedule) degradeNode(random *rand.Rand) error {
 	return s.applyShared(random, drawDegradationEpisode(random, site, pickUniform(random, s.recorder.ListNodes(site)...).Name))
 }
 
+func (s *schedule) failLink(random *rand.Rand) error {
+	phases := drawLinkEpisode(random)
+	return s.runShared(func() error {
+		s.linkMutex.Lock()
+		defer s.linkMutex.Unlock()
+		return s.applyEpisode(random, phases)
+	})
+}
+
 func (s *schedule) failWitness(random *rand.Rand) error {
 	return s.runShared(func() error {
+		s.witnessMutex.Lock()
+		defer s.witnessMutex.Unlock()
 		defer s.endFaults(history.Witness, history.Damage)
 		return s.applyEpisodeOrDamage(random, history.Witness, drawWitnessEpisode(random))
 	})

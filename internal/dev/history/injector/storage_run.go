@@ -25,7 +25,7 @@ func (i *Injector) InjectStorageCase(ctx context.Context, storageCase StorageCas
 		case step.waitsForRepair:
 			i.recorder.WaitForRecovery(ctx, recoveryTimeout)
 		case step.recordsDiskLoss:
-			i.recordDiskLoss(storageCase.Site, damagedPaths)
+			err = i.recordDiskLoss(storageCase.Site, damagedPaths)
 		case step.confirmsWitnessDisk:
 			i.RequireCommand(ctx, recoveryTimeout, history.ConfirmDisk, history.Witness)
 		default:

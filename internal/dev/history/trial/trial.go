@@ -34,6 +34,8 @@ type Options struct {
 	DegradesNodes bool
 	// OverloadedLinkMbit sets injector.Injector.OverloadedLinkMbit.
 	OverloadedLinkMbit int
+	// ListStepHashes sets injector.Injector.ListStepHashes, which RunStorageCase requires.
+	ListStepHashes func(configDirectory, dataDirectory string) ([][]byte, error)
 	injector.OptionalFaults
 }
 
@@ -93,6 +95,7 @@ func recordLocal(ctx context.Context, directory string, options Options, run fun
 	}
 	defer recorder.Close()
 	faults := injector.New(directory, recorder)
+	faults.ListStepHashes = options.ListStepHashes
 	faults.Executable, faults.DegradesNodes, faults.OverloadedLinkMbit = options.Executable, options.DegradesNodes, options.OverloadedLinkMbit
 	faults.OptionalFaults = options.OptionalFaults
 	watchContext, stopWatch := context.WithCancel(ctx)
