@@ -257,7 +257,7 @@ A faulty disk is old, empty, or unmounted and later put back. Or one of its file
 replaced by an old copy or another machine's, while the process runs or is stopped.
 
 After a fault of several disks the checker searches that site's intact and unmounted disks for the bytes of each request's id and each file. It excuses the
-loss of a step only if the step has no `two_site` receipt, follows the last `in_sync`, was not found there (a killed node counts only for steps that an answer had shown by then), and is never served again. A disk with a damaged log or table
+loss of a step only if the step has no `two_site` receipt, follows the last `in_sync`, was not found there (for a step that no answer had shown when a node was killed, an expiry and a bulk void, the step's hash decides), and is never served again. A disk with a damaged log or table
 does not count as intact. The checker uploads the files without a copy again, and runs `serafin site recover` if the site has not recovered 8 s after
 the workload and `convergence` allows it. The totals count the cases that needed that command, and those in which every copy of a write was destroyed.
 

@@ -114,10 +114,11 @@ Two scenarios give the sites different numbers of voters. One has anchor files, 
 4. Both sites then have every step that a client has seen, in equal chains or in a fork that is open at both.
 5. No envelope forks after one fault of a site that destroys no step.
 6. No merge then restores a voided create beside another envelope with its key.
-7. The loss of a step is reported. Without anchor files, creates and private steps are exempt.
+7. The loss of a step is reported. Only the private steps of a declared site, and those of a restore of all voters that no counter shows, are exempt.
 8. A declaration leaves nothing that blocks a takeover.
 9. No client sees a create whose key its origin has left to the peer, unless disks or a group are lost afterwards. One scenario has a `Detach` that keeps no create.
 10. In the scenario that restores one site's machines without a trace, no envelope that a site knows goes backwards before a loss is reported, or the restored site makes a doubtful takeover. If the copy is from the cut in which the site is restored, no forgotten envelope counts as absent either.
+11. Until an operator confirms a loss, a shard that waits for nothing has every step that a client has seen, except after such a restore. Missing voters are replaced, and `site recover` also runs without a flag ([former voters](former-voters.md)).
 
 Invariants 1 and 2 exclude the steps of a disk that the shard or an operator has given up, and everything after `site recover` on old disks.
 Invariant 4 includes them. Invariants 5 and 6 end when an operator gives up state.
