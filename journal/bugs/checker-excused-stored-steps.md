@@ -1,4 +1,4 @@
-# DK3: `serafin check` could excuse a lost step, or hide a wait
+# FV3: `serafin check` could excuse a lost step, or hide a wait
 
 **Found by** a review of weakened tests by a model.
 

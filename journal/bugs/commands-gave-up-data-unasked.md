@@ -1,4 +1,4 @@
-# DK1: three commands could give up data without a confirmation
+# FV1: three commands could give up data without a confirmation
 
 **Found by** a review of the design by a model.
 

@@ -1,4 +1,4 @@
-# DK2: a late acknowledgement cleared a newer report of loss
+# FV2: a late acknowledgement cleared a newer report of loss
 
 **Found by** a review of the design by a model.
 
