@@ -50,16 +50,17 @@ func (l *findingList) addMergeFindings(report *Report) {
 			l.addFinding(SeverityCritical, "envelopes_partial", actionCompleteChain, "%d envelopes at site %s have only the first of their restored steps, and answer 503.", count, site.Site)
 		}
 		acknowledgement := fmt.Sprintf("'serafin site acknowledge-loss %s'", site.Site)
+		deletion := fmt.Sprintf("'serafin site acknowledge-loss %s --confirm-data-loss'", site.Site)
 		if count := site.Quarantine.UnmergedCount; count > 0 {
 			l.addFinding(SeverityWarning, "quarantine_unmerged", "The merge runs by itself once the shards serve. Wipe no node of the site until it ends.",
 				"%d quarantined replicas at site %s may hold steps that the live shards lack.", count, site.Site)
 		}
 		if count := site.Quarantine.AwaitingFilesCount; count > 0 {
-			l.addFinding(SeverityWarning, "quarantine_awaits_files", "Start the nodes on any earlier disks that are left, or upload the files. Otherwise run "+acknowledgement+".",
+			l.addFinding(SeverityWarning, "quarantine_awaits_files", "Start the nodes on any earlier disks that are left, or upload the files. Otherwise run "+deletion+".",
 				"%d quarantined replicas at site %s have lost steps whose files neither site has. Their envelopes are served without those steps.", count, site.Site)
 		}
 		if count := site.Quarantine.DamagedCount - site.Quarantine.AwaitingFilesCount; count > 0 {
-			l.addFinding(SeverityWarning, "quarantine_damaged", "They are deleted once the site is repaired without loss, or by 'serafin site acknowledge-loss "+site.Site+" --confirm-data-loss'.",
+			l.addFinding(SeverityWarning, "quarantine_damaged", "They are deleted once the site is repaired without loss, or by "+deletion+".",
 				"%d damaged replicas are kept in quarantine at site %s. Their readable steps are merged.", count, site.Site)
 		}
 		lossAction := "Start the nodes on any earlier disks that are left. If there are none, run " + acknowledgement + "."
