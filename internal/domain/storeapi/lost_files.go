@@ -6,7 +6,11 @@ import (
 )
 
 // LostFilesError reports that both sites have certainly no intact copy of Files, which is not empty.
-type LostFilesError struct{ Files []ids.FileInfo }
+type LostFilesError struct {
+	Files []ids.FileInfo
+	// IsAccepted means that an operator has given up on each of Files.
+	IsAccepted bool
+}
 
 func (e *LostFilesError) Error() string { return e.GetProblem().Error() }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const (
@@ -86,6 +87,11 @@ func (l *LossTracker) dropAcceptedLosses(ctx context.Context, failed []ids.FileI
 		isAbsent[accepted[index].Key] = errors.Is(err, errAbsent)
 	}
 	return slices.DeleteFunc(failed, func(file ids.FileInfo) bool { return isAbsent[file.Key] })
+}
+
+func (l *LossTracker) newLostFilesError(files []ids.FileInfo) *storeapi.LostFilesError {
+	isUnaccepted := func(file ids.FileInfo) bool { return l.cleanup.losses.getKind(file.Key) != lossAccepted }
+	return &storeapi.LostFilesError{Files: files, IsAccepted: !slices.ContainsFunc(files, isUnaccepted)}
 }
 
 // ListLostFiles returns the files that this node has found at neither site and that no operator has given

@@ -21,6 +21,8 @@ type fileChecks struct {
 	earlyCheck *earlyCheck
 	// peerCheck is the latest check of the peer's copies for a signature, or nil.
 	peerCheck *peerFileCheck
+	// skippedKeys holds the lost files that a void does without.
+	skippedKeys map[ids.FileKey]bool
 }
 
 // checkBeforeAppend verifies all files for a signature and for the step that seals, and otherwise only the doubtful ones.
@@ -59,7 +61,7 @@ func (c *fileChecks) checkBeforeReceipt(e *operationEvaluator, o *operation, key
 	files := c.findMissingAtPeer(e.peer, key, steps)
 	if isRepeat := !o.hasBeenProposed && !o.isAtPeer; isRepeat && !c.isAtPeer && e.peer.report.GetHasDoubtfulFiles() {
 		// A repeat passes no gate.
-		files = getStepFiles(key, steps)
+		files = slices.DeleteFunc(getStepFiles(key, steps), func(file ids.FileInfo) bool { return c.skippedKeys[file.Key] })
 	}
 	if len(files) == 0 || e.peer.isAbsent {
 		return true
@@ -113,7 +115,7 @@ func (c *fileChecks) findMissingAtPeer(p *peerView, key ids.EnvelopeKey, steps [
 	if c.isAtPeer || len(missing) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(getStepFiles(key, steps), func(file ids.FileInfo) bool { return !missing.mayContain(file.Key) })
+	return slices.DeleteFunc(getStepFiles(key, steps), func(file ids.FileInfo) bool { return !missing.mayContain(file.Key) || c.skippedKeys[file.Key] })
 }
 
 // findDoubtfulFiles returns the files of steps that either site may lack. It decodes no step while there is none.
@@ -155,6 +157,21 @@ func (o *operation) removeStagedFiles(files []ids.FileInfo) []ids.FileInfo {
 
 // isExpiry is true for the leader's own operation, which needs neither files nor a receipt.
 func (o *operation) isExpiry() bool { return o.Request.GetType() == envelope.StepType_STEP_TYPE_EXPIRE }
+
+// skipAcceptedLosses reports whether the operation goes on without the files of lost. A void does once an operator has
+// given them up, because only a terminal envelope can be purged.
+func (o *operation) skipAcceptedLosses(lost *storeapi.LostFilesError) bool {
+	if !lost.IsAccepted || o.Request.GetType() != envelope.StepType_STEP_TYPE_VOID || len(o.Request.Files) > 0 {
+		return false
+	}
+	if o.fileChecks.skippedKeys == nil {
+		o.fileChecks.skippedKeys = map[ids.FileKey]bool{}
+	}
+	for _, file := range lost.Files {
+		o.fileChecks.skippedKeys[file.Key] = true
+	}
+	return true
+}
 
 // findLostFilesError returns nil unless err says that neither site has a file.
 func findLostFilesError(err error) *storeapi.LostFilesError {
