@@ -57,12 +57,13 @@ func OpenReadOnlyDB(fs vfs.FS, directory string) (*pebble.DB, error) {
 func newDBOptions(fs vfs.FS, cacheBytes int64) *pebble.Options {
 	memTableSize := cacheBytes / memTablesPerCache
 	options := &pebble.Options{
-		FS:                 nonPreallocatingFS{fs},
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Cleaner:            deletingCleaner{pebble.DeleteCleaner{}, recyclingSwitch{}},
-		Logger:             pebbleLogger{},
-		CacheSize:          memTablesPerCache * memTableSize,
-		MemTableSize:       uint64(memTableSize),
+		FS:                  nonPreallocatingFS{fs},
+		FormatMajorVersion:  pebble.FormatTableFormatV6,
+		Cleaner:             deletingCleaner{pebble.DeleteCleaner{}, recyclingSwitch{}},
+		Logger:              pebbleLogger{},
+		CacheSize:           memTablesPerCache * memTableSize,
+		MemTableSize:        uint64(memTableSize),
+		MaxManifestFileSize: manifestRotationBytes,
 		// A write stall stops every group of the node, so these limits are far above the defaults of 2
 		// and 12. Installing a snapshot alone adds two entries to the memtable queue.
 		MemTableStopWritesThreshold: 6,

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -17,6 +18,10 @@ const (
 	erasureStepBytes = 64 << 20
 	// readerPollInterval is the pause between two checks for open snapshots or iterators.
 	readerPollInterval = 100 * time.Millisecond
+	// Pebble starts a manifest once the current one has manifestRotationBytes, and its edits name more tables than the DB has.
+	manifestRotationBytes = 64 << 10
+	// fillerKeyLength lets a few flushes reach manifestRotationBytes.
+	fillerKeyLength = 4 << 10
 )
 
 // deletingCleaner deletes the logs of Pebble, which would otherwise keep up to seven for reuse, with their content.
@@ -50,6 +55,35 @@ func EraseDeletedRows(ctx context.Context, db *pebble.DB, runStep func(step func
 	return waitForMetrics(ctx, db, func(metrics *pebble.Metrics) bool {
 		return metrics.Table.ZombieCount == 0 && metrics.Table.ObsoleteCount == 0
 	})
+}
+
+// ReplaceManifests returns once Pebble has deleted each manifest that listManifests returns at the call. A manifest names
+// the first and last key of deleted tables. Pebble has no call that rotates it, so this flushes tombstones until that has happened.
+func ReplaceManifests(ctx context.Context, db *pebble.DB, listManifests func() ([]string, error), runStep func(step func() error) error) error {
+	oldNames, err := listManifests()
+	if err != nil {
+		return err
+	}
+	isOld := func(name string) bool { return slices.Contains(oldNames, name) }
+	for {
+		names, err := listManifests()
+		if err != nil || !slices.ContainsFunc(names, isOld) {
+			return err
+		}
+		err = runStep(func() error {
+			if _, err := deleteUnusedKey(db, slices.Concat([]byte(formatKey), make([]byte, fillerKeyLength))); err != nil {
+				return err
+			}
+			if err := db.Flush(); err != nil {
+				return err
+			}
+			// This keeps the flushes from filling level 0, which would stall the writes.
+			return db.Compact(ctx, []byte(formatKey), []byte(formatKey+"\x01"), false)
+		})
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
 }
 
 // deleteUnusedKey writes a tombstone directly after key. No key of the DB is another followed by zeros and 128 random bits.

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"serafin.example/store/internal/base/atomicfile"
+	"serafin.example/store/internal/base/watchdog"
 )
 
 const (
@@ -186,6 +187,35 @@ func (s *directoryStore) walkObjects(ctx context.Context, prefix, startAfter str
 				return fs.SkipAll
 			}
 			err = s.ignoreAbsence(statErr)
+		}
+	}
+	return err
+}
+
+func (s *directoryStore) ListRemnants(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		err := validatePrefix(prefix)
+		if err == nil {
+			err = s.walkRemnants(ctx, prefix, yield)
+		}
+		if err != nil && !errors.Is(err, fs.SkipAll) {
+			yield("", err)
+		}
+	}
+}
+
+// walkRemnants returns fs.SkipAll once yield has returned false.
+func (s *directoryStore) walkRemnants(ctx context.Context, prefix string, yield func(string, error) bool) error {
+	keys, err := s.readEntryKeys(ctx, prefix)
+	watchdog.ReportProgress(ctx)
+	for _, key := range keys {
+		switch objectKey, _, isUnfinished := strings.Cut(key, temporaryMarker); {
+		case err != nil:
+			return err
+		case strings.HasSuffix(key, "/"):
+			err = s.walkRemnants(ctx, key, yield)
+		case isUnfinished && !yield(objectKey, nil):
+			return fs.SkipAll
 		}
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"net/http"
 	"os"
@@ -18,6 +19,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	miniocredentials "github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"serafin.example/store/internal/base/watchdog"
 )
 
 const (
@@ -167,18 +170,48 @@ func (s *s3Store) List(ctx context.Context, prefix, startAfter string) iter.Seq2
 	}
 }
 
+func (s *s3Store) ListRemnants(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		yieldKey := func(key string) error {
+			if !yield(strings.TrimPrefix(key, s.keyPrefix), nil) {
+				return fs.SkipAll
+			}
+			return nil
+		}
+		err := validatePrefix(prefix)
+		if err == nil {
+			err = s.visitUploads(ctx, s.keyPrefix+prefix, func(upload minio.ObjectMultipartInfo) error { return yieldKey(upload.Key) })
+		}
+		if err == nil {
+			err = s.visitVersions(ctx, s.keyPrefix+prefix, func(info minio.ObjectInfo) error {
+				if watchdog.ReportProgress(ctx); info.IsLatest {
+					return nil
+				}
+				return yieldKey(info.Key)
+			})
+		}
+		if err != nil && !errors.Is(err, fs.SkipAll) {
+			yield("", s.wrapError("list the versions and uploads of", prefix, err))
+		}
+	}
+}
+
 func (s *s3Store) Erase(ctx context.Context, prefix string) error {
 	err := validatePrefix(prefix)
 	if err == nil {
-		err = s.abortUploads(ctx, s.keyPrefix+prefix)
+		err = s.visitUploads(ctx, s.keyPrefix+prefix, func(upload minio.ObjectMultipartInfo) error {
+			return s.client.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.UploadID)
+		})
 	}
 	if err == nil {
-		err = s.removeVersions(ctx, s.keyPrefix+prefix)
+		err = s.visitVersions(ctx, s.keyPrefix+prefix, func(info minio.ObjectInfo) error {
+			return s.client.RemoveObject(ctx, s.bucket, info.Key, minio.RemoveObjectOptions{VersionID: info.VersionID})
+		})
 	}
 	return s.wrapError("erase", prefix, err)
 }
 
-func (s *s3Store) abortUploads(ctx context.Context, prefix string) error {
+func (s *s3Store) visitUploads(ctx context.Context, prefix string, visit func(minio.ObjectMultipartInfo) error) error {
 	for page := (minio.ListMultipartUploadsResult{IsTruncated: true}); page.IsTruncated; {
 		var err error
 		if page, err = s.client.ListMultipartUploads(ctx, s.bucket, prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", uploadListPageSize); err != nil {
@@ -188,7 +221,7 @@ func (s *s3Store) abortUploads(ctx context.Context, prefix string) error {
 			if !strings.HasPrefix(upload.Key, prefix) {
 				continue
 			}
-			if err := s.client.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.UploadID); err != nil {
+			if err := visit(upload); err != nil {
 				return err
 			}
 		}
@@ -196,7 +229,7 @@ func (s *s3Store) abortUploads(ctx context.Context, prefix string) error {
 	return nil
 }
 
-func (s *s3Store) removeVersions(ctx context.Context, prefix string) error {
+func (s *s3Store) visitVersions(ctx context.Context, prefix string, visit func(minio.ObjectInfo) error) error {
 	for info := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true, WithVersions: true}) {
 		if info.Err != nil {
 			return info.Err
@@ -204,7 +237,7 @@ func (s *s3Store) removeVersions(ctx context.Context, prefix string) error {
 		if strings.HasSuffix(info.Key, "/") {
 			continue
 		}
-		if err := s.client.RemoveObject(ctx, s.bucket, info.Key, minio.RemoveObjectOptions{VersionID: info.VersionID}); err != nil {
+		if err := visit(info); err != nil {
 			return err
 		}
 	}

@@ -39,6 +39,9 @@ type Store interface {
 	GetUncached(ctx context.Context, key string) (io.ReadCloser, error)
 	// List yields the objects whose keys start with prefix and sort after startAfter, in byte order. An error ends it.
 	List(ctx context.Context, prefix, startAfter string) iter.Seq2[Object, error]
+	// ListRemnants yields the keys with prefix that have an unfinished upload or a noncurrent version, which List omits.
+	// The keys are in any order, and may repeat. An error ends it.
+	ListRemnants(ctx context.Context, prefix string) iter.Seq2[string, error]
 	// Erase deletes the objects, object versions and unfinished uploads whose keys start with prefix, which must not be empty.
 	Erase(ctx context.Context, prefix string) error
 	// GetLockPeriod returns for how long S3 Object Lock prevents the deletion of a new object.

@@ -208,9 +208,12 @@ func (w *FileWatch) Restore() error {
 	return nil
 }
 
+// ReplacedPrefix starts the name that RenameAside gives a file.
+const ReplacedPrefix = "replaced-"
+
 // RenameAside keeps a file that this process has not written under a name that it does not use.
 func RenameAside(fileSystem vfs.FS, path string) error {
-	return fileSystem.Rename(path, fileSystem.PathJoin(fileSystem.PathDir(path), "replaced-"+fileSystem.PathBase(path)))
+	return fileSystem.Rename(path, fileSystem.PathJoin(fileSystem.PathDir(path), ReplacedPrefix+fileSystem.PathBase(path)))
 }
 
 func (w *FileWatch) copyToPath() error {

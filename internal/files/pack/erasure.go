@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/flow/pacing"
 )
 
-// EraseDeletedFiles compacts each pack that has the bytes of a deleted file, however few. It goes on after a pack that fails.
+// EraseDeletedFiles compacts each log pack that has bytes of a file to which the index does not refer, however few. It goes on after a pack that fails.
 func (s *Store) EraseDeletedFiles(ctx context.Context) (firstErr error) {
 	if err := s.index.packs.loadStates(); err != nil {
 		return err
@@ -25,7 +26,14 @@ func (s *Store) EraseDeletedFiles(ctx context.Context) (firstErr error) {
 
 func (s *Store) erasePack(ctx context.Context, id packID) error {
 	if state, _ := s.index.packs.getState(id); state.flags&(flagHasDeadFile|flagHasUntrackedCopy|flagHasUnreadRange) == 0 {
-		return nil
+		var hasUnindexedBytes bool
+		err := s.background.RunWork(ctx, pacing.WeightMaintenance, func() (err error) {
+			hasUnindexedBytes, err = s.hasUnindexedBytes(id)
+			return err
+		})
+		if err != nil || !hasUnindexedBytes {
+			return err
+		}
 	}
 	s.index.packs.requestErasure(id)
 	err := s.Compact(ctx)
@@ -37,6 +45,35 @@ func (s *Store) erasePack(ctx context.Context, id packID) error {
 	return err
 }
 
+// hasUnindexedBytes reads the headers of a log pack. It finds what no flag records: an incomplete batch, a range with
+// a damaged header, and a copy that a replay has skipped.
+func (s *Store) hasUnindexedBytes(id packID) (bool, error) {
+	path, activePack := s.disk.getPackPath(id, ids.FileKey{}), s.activePack.Load()
+	state, _ := s.index.packs.getState(id)
+	offset := int64(preambleLength)
+	for offset < state.length {
+		recordLocation := location{pack: id, offset: uint32(offset)}
+		h, isValid := s.readHeader(recordLocation)
+		if !isValid {
+			return true, nil
+		}
+		if h.kind == kindFile {
+			if current, err := s.index.getEntry(h.key); err != nil || current.location != recordLocation {
+				return err == nil, err
+			}
+		}
+		offset += h.getRecordLength()
+	}
+	if activePack != nil && activePack.path == path {
+		return false, nil // A batch that fails seals the pack, so the bytes after offset are a write in progress.
+	}
+	status, err := s.disk.statPath(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return status.size > offset, err
+}
+
 func (t *packTable) requestErasure(id packID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -44,6 +81,15 @@ func (t *packTable) requestErasure(id packID) {
 		state.isErasureRequested = true
 		t.trackStateLocked(id, state)
 	}
+}
+
+// StatHeldCopy is Stat that also finds a damaged copy.
+func (s *Store) StatHeldCopy(key ids.FileKey) (info Info, isHeld bool, err error) {
+	e, err := s.getCopyEntry(key)
+	if errors.Is(err, ErrNotFound) {
+		return Info{}, false, nil
+	}
+	return s.describeEntry(e), err == nil, err
 }
 
 // RemoveDamagedRanges removes the saved ranges with damaged headers. It fails if checkAge does for the time at which one was saved.

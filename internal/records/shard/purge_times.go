@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/base/clusterversion"
@@ -17,6 +18,18 @@ func (m *machine) recordPurgeTime(target *history) {
 		timeUnixMicro = mustDecodeRow[StoredStep](m.storage.Get(makeStepKey(target.key, target.getVersion()+1))).GetStep().GetTimeUnixMicro()
 	}
 	m.batch.Set(makeNumberedKey(prefixPurgeTime, uint64(time.UnixMicro(timeUnixMicro).Unix())), nil)
+}
+
+// addSeededPurgeTime makes a page with a tombstone count as a purge at the present time. The archive and the packs of a
+// seeded group may hold envelopes whose purge it has missed. page may be nil.
+func addSeededPurgeTime(page *SeedPage, readTime func() time.Time) {
+	isPurge := func(row *KeyValue) bool {
+		var stored StoredStep
+		return len(row.Key) > 0 && row.Key[0] == prefixStep && stored.UnmarshalVTUnsafe(row.Value) == nil && stored.IsPurge
+	}
+	if slices.ContainsFunc(page.GetRows(), isPurge) {
+		page.Rows = append(slices.Clip(page.Rows), &KeyValue{Key: makeNumberedKey(prefixPurgeTime, uint64(readTime().Unix()))})
+	}
 }
 
 // FindPurgeTime returns the second of the first purge that this site has applied in the second of since or later, or the zero time.

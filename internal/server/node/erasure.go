@@ -8,30 +8,47 @@ import (
 
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/flow/pacing"
-	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/internal/store/erasure"
+	"serafin.example/store/internal/store/gc"
 )
 
 // newEraser calls getDiagnostics only after startErasure.
 func (n *node) newEraser(store storeapi.Store, getDiagnostics func() *diagnostics.Service) *erasure.Service {
 	policy := erasure.Policy{EraseWithin: n.process.GetEraseWithin(), GracePeriod: n.process.FileGracePeriod, GCInterval: n.process.GCInterval}
+	isSiteSettled := func(ctx context.Context) bool {
+		status, err := store.GetStatus(ctx)
+		return err == nil && status.State == storeapi.InSync && status.UnderReplicated == 0 && !getDiagnostics().IsArchiveDetached()
+	}
+	startTime := n.clock.GuessTime()
 	return erasure.New(erasure.Options{
 		Policy: policy, FS: n.environment.FS, ProgressPath: filepath.Join(n.dataDirectory, "erasure"),
 		Transport: n.transport, SiteMap: n.siteMap, Shards: n.shards, IsUp: n.liveness.IsUp, GetTime: n.clock.GuessTime,
-		IsSiteSettled: func(ctx context.Context) bool {
-			status, err := store.GetStatus(ctx)
-			return err == nil && status.State == storeapi.InSync && status.UnderReplicated == 0 && !getDiagnostics().IsArchiveDetached()
-		},
+		IsSiteSettled: isSiteSettled,
+		OverdueFiles: gc.OverdueFinder{Packs: n.packs, Background: n.background, Options: gc.Options{
+			Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, ShardCount: n.process.ShardCount, GracePeriod: policy.GracePeriod,
+		}},
 		Stages: []erasure.Stage{
 			{Name: "quarantine", Run: n.checkQuarantineEmpty},
 			{Name: "Raft logs", Run: func(ctx context.Context) error { return n.raft.TrimLogs(ctx, policy.GetCatchUpTime()) }},
 			{Name: "commit.log", Run: n.log.OverwriteRecords},
 			{Name: "records", Run: func(ctx context.Context) error {
-				return multiraft.EraseDeletedRows(ctx, n.records, func(step func() error) error { return n.background.RunWork(ctx, pacing.WeightMaintenance, step) })
+				return n.directory.EraseDeletedRows(ctx, func(step func() error) error { return n.background.RunWork(ctx, pacing.WeightMaintenance, step) })
 			}},
 			{Name: "packs", Run: n.packs.EraseDeletedFiles},
 			{Name: "damaged ranges", Run: func(context.Context) error { return n.packs.RemoveDamagedRanges(getDiagnostics().CheckAuditSince) }},
+			{Name: "orphaned packs", Run: func(ctx context.Context) error {
+				// The replay at the start may have dropped a pack from the index, so an earlier audit does not count.
+				return n.packs.RemoveOrphanedPacks(ctx, func() error { return getDiagnostics().CheckAuditSince(startTime) })
+			}},
+			{Name: "replaced files", Run: func(ctx context.Context) error {
+				return n.directory.RemoveReplacedFiles(func() error {
+					if !isSiteSettled(ctx) {
+						return errors.New("it stays until the site is in sync and fully replicated")
+					}
+					return n.checkQuarantineEmpty(ctx)
+				})
+			}},
 			// A replica that has moved there during the pass links tables that were not compacted yet.
 			{Name: "new quarantine", Run: n.checkQuarantineEmpty},
 		},

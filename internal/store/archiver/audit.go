@@ -7,11 +7,13 @@ import (
 	"context"
 	"encoding/hex"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"serafin.example/store/internal/archive/objectstore"
 	"serafin.example/store/internal/archive/sitearchive"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/watchdog"
@@ -120,8 +122,49 @@ func (s *session) auditPage(ctx context.Context) (isComplete bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if end == nil {
+		if err := s.queueRemnantErasures(ctx); err != nil {
+			return false, err
+		}
+	}
 	advancePass(change.Audit, end)
 	return end == nil, s.commitChange(ctx, change)
+}
+
+// queueRemnantErasures queues the purged envelopes that have an unfinished upload or a noncurrent version in the archive.
+func (s *session) queueRemnantErasures(ctx context.Context) error {
+	envelopeKeys := map[ids.EnvelopeKey]bool{}
+	err := s.runInSlot(ctx, func(ctx context.Context) error {
+		for objectKey, err := range s.archive.Store.ListRemnants(ctx, sitearchive.GetShardPrefix(s.shard)) {
+			if err != nil {
+				return err
+			}
+			if stored, isBundle := s.archive.ParseObject(objectstore.Object{Key: objectKey}); isBundle {
+				envelopeKeys[stored.EnvelopeKey] = true
+			}
+		}
+		return s.checkIdentity(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	for page := range slices.Chunk(slices.Collect(maps.Keys(envelopeKeys)), auditPageSize) {
+		change := &shard.ArchiveChange{}
+		err := s.readShard(ctx, func(rows shard.Reader) {
+			for _, key := range page {
+				if _, isPurged := shard.ReadExistence(rows, key); isPurged {
+					change.ErasedEnvelopeKeys = append(change.ErasedEnvelopeKeys, key[:])
+				}
+			}
+		})
+		if err == nil && len(change.ErasedEnvelopeKeys) > 0 {
+			err = s.commitChange(ctx, change)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isBefore takes nil for the end of the shard.

@@ -29,6 +29,14 @@ type Stage struct {
 	Run  func(context.Context) error
 }
 
+// OverdueFiles finds the files that this node holds although cleanup should have deleted them.
+type OverdueFiles interface {
+	// QueueOverdueFiles returns all of them, and makes them candidates of cleanup.
+	QueueOverdueFiles(context.Context) ([]ids.FileKey, error)
+	// SelectOverdueFiles returns those of keys that are still overdue.
+	SelectOverdueFiles(ctx context.Context, keys []ids.FileKey) ([]ids.FileKey, error)
+}
+
 // Options configures a Service.
 type Options struct {
 	Policy
@@ -41,6 +49,7 @@ type Options struct {
 	GetTime      func() time.Time
 	// IsSiteSettled reports whether the sites are in sync, every replica of this site is current, and its archive is attached.
 	IsSiteSettled func(context.Context) bool
+	OverdueFiles  OverdueFiles
 	// Stages make up a pass, in order.
 	Stages []Stage
 }
@@ -123,7 +132,7 @@ func (s *Service) runPasses(ctx context.Context) {
 			next.ErasedBefore = cleanedBefore
 		}
 		startTime := time.Now()
-		err := s.runPass(ctx, next)
+		err := s.runPass(ctx, stored, next)
 		if err == nil {
 			stored = next
 			slog.Info("erasure pass finished", "seconds", time.Since(startTime).Seconds())
@@ -134,8 +143,44 @@ func (s *Service) runPasses(ctx context.Context) {
 	}
 }
 
-// runPass goes on after a failed stage, and stores next only if none has failed.
-func (s *Service) runPass(ctx context.Context, next progress) (err error) {
+// runPass stores next only if the stages have succeeded after the deletion of every file that was overdue at its start.
+// A file that stays delays the stages by half a period at most.
+func (s *Service) runPass(ctx context.Context, stored, next progress) (err error) {
+	var overdueKeys []ids.FileKey
+	if !next.ErasedBefore.Equal(stored.ErasedBefore) {
+		if overdueKeys, err = s.options.OverdueFiles.QueueOverdueFiles(ctx); err == nil {
+			overdueKeys, err = s.awaitCleanup(ctx, overdueKeys)
+		}
+	}
+	if len(overdueKeys) > 0 {
+		// The wait continues with the same files, because a new search would add those of later purges.
+		s.recordPass(stored, errors.Join(err, s.runStages(ctx)))
+		if _, err = s.awaitCleanup(ctx, overdueKeys); err != nil {
+			return err
+		}
+	}
+	if err = errors.Join(err, s.runStages(ctx)); err != nil {
+		return err
+	}
+	return atomicfile.WriteJSONTo(s.options.FS, s.options.ProgressPath, next, atomicfile.Sync)
+}
+
+// awaitCleanup waits for half a period. It returns the files that are still overdue then, with an error.
+func (s *Service) awaitCleanup(ctx context.Context, overdueKeys []ids.FileKey) ([]ids.FileKey, error) {
+	for deadline := time.Now().Add(s.options.GetPeriod() / 2); len(overdueKeys) > 0; {
+		if !time.Now().Before(deadline) || !s.waitForCheck(ctx) {
+			return overdueKeys, fmt.Errorf("cleanup has not deleted %d unreferenced files, such as %s; a request that names a file postpones that",
+				len(overdueKeys), overdueKeys[0].GetHash())
+		}
+		if remainingKeys, err := s.options.OverdueFiles.SelectOverdueFiles(ctx, overdueKeys); err == nil {
+			overdueKeys = remainingKeys
+		}
+	}
+	return nil, nil
+}
+
+// runStages goes on after a failed stage.
+func (s *Service) runStages(ctx context.Context) (err error) {
 	for _, stage := range s.options.Stages {
 		stageContext, cancel := context.WithTimeout(ctx, max(s.options.GetPeriod(), time.Hour))
 		if stageErr := stage.Run(stageContext); stageErr != nil {
@@ -143,10 +188,7 @@ func (s *Service) runPass(ctx context.Context, next progress) (err error) {
 		}
 		cancel()
 	}
-	if err != nil {
-		return err
-	}
-	return atomicfile.WriteJSONTo(s.options.FS, s.options.ProgressPath, next, atomicfile.Sync)
+	return err
 }
 
 func (s *Service) recordPass(stored progress, err error) {
@@ -166,10 +208,18 @@ func (s *Service) GetStatus() Status {
 	siteWatermark := s.options.SiteMap.GetMap().GetErasedBefore()
 	for _, id := range s.options.Shards.ListLedShards() {
 		_ = s.options.Shards.PeekShard(id, func(rows shard.Reader) { // It fails only if the shard has just got another leader.
-			status.OldestPurgeTime = SelectEarlier(status.OldestPurgeTime, shard.FindPurgeTime(rows, siteWatermark))
+			status.OldestPurgeTime = SelectEarlier(status.OldestPurgeTime, shard.FindPurgeTime(rows, getShardWatermark(siteWatermark, shard.ReadHeader(rows).GetArchive())))
 		})
 	}
 	return status
+}
+
+// getShardWatermark also awaits an audit of the shard's archive, which finds the bundles that no erasure row names.
+func getShardWatermark(siteWatermark time.Time, archive *shard.ArchiveState) time.Time {
+	if archive.GetArchiveId() == 0 {
+		return siteWatermark
+	}
+	return SelectEarlier(siteWatermark, time.UnixMicro(archive.GetAudit().GetCompletedStartTimeUnixMicro()))
 }
 
 func (s *Service) updateSiteWatermark(ctx context.Context) {

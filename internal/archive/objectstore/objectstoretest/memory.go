@@ -115,7 +115,7 @@ func (m *Memory) List(ctx context.Context, prefix, startAfter string) iter.Seq2[
 		var matches []objectstore.Object
 		err := m.runOperation(ctx, "list", prefix, func() {
 			for key, object := range m.objects {
-				if strings.HasPrefix(key, prefix) && key > startAfter {
+				if strings.HasPrefix(key, prefix) && key > startAfter && !strings.Contains(key, "~") {
 					matches = append(matches, objectstore.Object{Key: key, Size: int64(len(object.content)), ModificationTime: object.modificationTime})
 				}
 			}
@@ -127,6 +127,21 @@ func (m *Memory) List(ctx context.Context, prefix, startAfter string) iter.Seq2[
 		slices.SortFunc(matches, func(a, b objectstore.Object) int { return strings.Compare(a.Key, b.Key) })
 		for _, object := range matches {
 			if !yield(object, nil) {
+				return
+			}
+		}
+	}
+}
+
+// ListRemnants takes an object with a tilde in its key, which only SetObject and ReplaceObjects can create, for an unfinished upload.
+func (m *Memory) ListRemnants(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		var keys []string
+		if err := m.runOperation(ctx, "list", prefix, func() { keys = slices.Collect(maps.Keys(m.objects)) }); err != nil {
+			yield("", err)
+		}
+		for _, key := range keys {
+			if objectKey, _, isUnfinished := strings.Cut(key, "~"); isUnfinished && strings.HasPrefix(key, prefix) && !yield(objectKey, nil) {
 				return
 			}
 		}
