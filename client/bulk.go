@@ -60,7 +60,8 @@ type BulkResult struct {
 // returns nil, every row was handled. An error from handleResult ends the call. If the response has had a single_site
 // receipt, it is first read to its end, which only the cancellation of ctx prevents. After a failed call, the
 // next with the same key and request reads the envelopes of the earlier single_site receipts instead of requesting
-// their rows. It creates those that were lost with a site, and fails while no site can answer for one.
+// their rows. It creates those that were lost with a site, and fails while no site can answer for one. Without the scope
+// read, it requests them as with StrictAlways.
 func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult func(BulkResult) error) error {
 	idempotencyKey, err := resolveIdempotencyKey(request.IdempotencyKey)
 	if err != nil {
@@ -84,7 +85,7 @@ func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult
 	if err := c.uploadDocuments(ctx, request.Documents, &send.call); err != nil {
 		return err
 	}
-	return c.trackWrite(&send.call, func() (err error) {
+	return c.trackWrite(ctx, &send.call, func() (err error) {
 		earlierResults, _ := c.singleSiteRows.Peek(id)
 		if len(earlierResults) > 0 {
 			err = send.resumeSend(ctx, earlierResults)

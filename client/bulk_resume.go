@@ -15,7 +15,7 @@ const maxConcurrentReceiptChecks = 32
 // resumeSend continues a send whose failed calls got the single_site receipts in earlierResults. It requests such a row
 // only if its envelope is lost, because a site that has taken over without the envelope would create a second one.
 func (s *bulkSend) resumeSend(ctx context.Context, earlierResults []BulkResult) error {
-	s.singleSiteResults, s.isResumed = slices.Clip(earlierResults), true
+	s.singleSiteResults, s.isResumed = slices.Clone(earlierResults), true
 	for _, result := range earlierResults {
 		s.rows.markHandled(result.RowIndex)
 	}
@@ -24,6 +24,9 @@ func (s *bulkSend) resumeSend(ctx context.Context, earlierResults []BulkResult) 
 		return err
 	}
 	problems, err := s.checkReceipts(ctx, earlierResults)
+	if HasCode(err, CodeForbidden) {
+		return s.repeatRowsStrictly(ctx, earlierResults)
+	}
 	if err != nil {
 		return err
 	}
@@ -45,6 +48,20 @@ func (s *bulkSend) resumeSend(ctx context.Context, earlierResults []BulkResult) 
 		}
 	}
 	return s.sendMissingRows(ctx)
+}
+
+// repeatRowsStrictly requests the rows of earlierResults again, for a token that cannot read their envelopes.
+func (s *bulkSend) repeatRowsStrictly(ctx context.Context, earlierResults []BulkResult) error {
+	for _, result := range earlierResults {
+		s.rows.unmarkHandled(result.RowIndex)
+	}
+	s.call.isStrict = true
+	err := s.sendMissingRows(ctx)
+	// The next call needs one result per row, and the latest one.
+	slices.Reverse(s.singleSiteResults)
+	slices.SortStableFunc(s.singleSiteResults, func(a, b BulkResult) int { return a.RowIndex - b.RowIndex })
+	s.singleSiteResults = slices.CompactFunc(s.singleSiteResults, func(a, b BulkResult) bool { return a.RowIndex == b.RowIndex })
+	return err
 }
 
 // isFirstRowLost reports whether err is the refusal that follows the loss of row 0 with its site.

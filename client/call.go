@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -63,6 +64,8 @@ type call struct {
 	isLongPoll bool
 	// isCreate is set for a create, an import and a bulk send.
 	isCreate bool
+	// isStrict selects StrictAlways for this call.
+	isStrict bool
 	// includesRecord sends the preference return=representation.
 	includesRecord bool
 	// getRows returns the rowsHeaderName field of the next attempt, or "". It may be nil.
@@ -72,7 +75,7 @@ type call struct {
 
 	outcome writeOutcome
 	// site receives the current attempt.
-	site *sitePool
+	site attemptSite
 	// stallCount counts the attempts that ended with ErrStalled.
 	stallCount int
 	// uploadDuration is how long the body of the last attempt was moving.
@@ -127,7 +130,7 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	startTime := time.Now()
-	call.site = target.site
+	call.site = attemptSite{pool: target.site}
 	minStall, idleTimeout := call.getStallLimits(c.retryTimeout > 0 && call.canRetry == nil)
 	watchdog := startWatchdog(target, minStall, idleTimeout, cancel)
 	request := c.buildRequest(httptrace.WithClientTrace(ctx, watchdog.connection.newTrace()), target, call)
@@ -143,10 +146,10 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 			stream.endReads(parent)
 		}
 		if watchdog.connection.isReplayed.Load() {
-			call.outcome.recordFailure(target.site, io.ErrUnexpectedEOF)
+			call.outcome.recordFailure(attemptSite{pool: target.site}, io.ErrUnexpectedEOF)
 		}
 		if err != nil && !call.areAllResultsKnown && watchdog.connection.mayHaveSentRequest() {
-			call.outcome.recordFailure(target.site, err)
+			call.outcome.recordFailure(call.site, err)
 		}
 	}()
 	var response *http.Response
@@ -170,6 +173,7 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 	defer response.Body.Close()
 	target.recordResponse(response.StatusCode)
 	target.recordName(response.Header)
+	call.site.answeringName = strings.TrimRight(response.Header.Get(nodeHeaderName), "0123456789")
 	body := &responseReader{watchedReader{reader: response.Body, watchdog: watchdog}}
 	watched := *response
 	watched.Body = body
@@ -236,7 +240,15 @@ func (c *Client) buildRequest(ctx context.Context, target *node, call *call) *ht
 	setHeader("Content-Type", call.body.contentType)
 	setHeader(holdsRevisionHeaderName, call.holdsRevision)
 	if call.isCreate {
-		setHeader(otherSiteHeaderName, c.strictMode.getOtherSiteValue(call.outcome.includesOtherSite(target.site)))
+		mode := c.strictMode
+		if call.isStrict {
+			mode = StrictAlways
+		}
+		if value := mode.getOtherSiteValue(call.outcome.includesOtherSite(target.site)); value != "" {
+			setHeader(otherSiteHeaderName, value)
+		} else if len(call.outcome.sites) > 0 {
+			setHeader(triedSiteHeaderName, call.outcome.formatTriedSites()+";"+mode.getOtherSiteValue(true))
+		}
 	}
 	if call.includesRecord {
 		setHeader("Prefer", "return=representation")

@@ -80,6 +80,7 @@ type Client struct {
 	strictMode    StrictMode
 	// unresolvedWrites lets a later call with the same idempotency key continue the state of a failed one.
 	unresolvedWrites *lru.Cache[writeID, writeOutcome]
+	runningWrites    *writeLocks
 	// singleSiteRows holds the single_site results of failed bulk sends, which a later call must not request again.
 	singleSiteRows *lru.Cache[bulkSendID, []BulkResult]
 }
@@ -104,6 +105,7 @@ func New(options Options) (*Client, error) {
 		strictMode:       options.StrictRepeats,
 		singleSiteRows:   singleSiteRows,
 		unresolvedWrites: unresolvedWrites,
+		runningWrites:    new(writeLocks),
 		transport:        options.Transport,
 		versions:         newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),
 	}

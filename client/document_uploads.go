@@ -24,7 +24,7 @@ func (c *Client) uploadDocuments(ctx context.Context, documents []File, request 
 			return fmt.Errorf("upload document %q: %w", document.Name, err)
 		}
 		if receipt.Durability == SingleSite {
-			uploads = append(uploads, &singleSiteUpload{name: document.Name, call: upload, sites: []*sitePool{upload.site}})
+			uploads = append(uploads, &singleSiteUpload{name: document.Name, call: upload, sites: []*sitePool{upload.site.pool}})
 		}
 	}
 	request.prepareAttempt = func(ctx context.Context, target *node) error {

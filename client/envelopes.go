@@ -45,7 +45,7 @@ func (c *Client) sendWrite(ctx context.Context, path, idempotencyKey string, inc
 
 func (c *Client) sendForReceipt(ctx context.Context, write *call) (Receipt, error) {
 	var receipt Receipt
-	err := c.trackWrite(write, func() (err error) {
+	err := c.trackWrite(ctx, write, func() (err error) {
 		if receipt, err = sendForJSON[Receipt](ctx, c, write); err != nil {
 			return err
 		}

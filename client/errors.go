@@ -144,7 +144,7 @@ func readProblem(response *http.Response) *Problem {
 		problem.Detail = fmt.Sprintf("the request was redirected to %.200q; use the URL of the redirect's target", location)
 	}
 	switch response.StatusCode {
-	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+	case http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		problem.Retryable = true
 	}
 	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {

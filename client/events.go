@@ -82,6 +82,12 @@ func (c *Client) readEventPage(ctx context.Context, query EventQuery, canRetry f
 	if err == nil && page.Cursor == "" {
 		return EventPage{}, newVerificationError("event page has no cursor")
 	}
+	for _, event := range page.Events {
+		if event.Type == StepPurge {
+			event.Version-- // No record has the version of a purge.
+		}
+		c.versions.raiseVersion(event.EnvelopeID, event.Version)
+	}
 	return page, err
 }
 

@@ -83,9 +83,26 @@ func (c *Client) UploadFile(ctx context.Context, file File) (FileReceipt, error)
 
 // UploadFileForEnvelope is UploadFile with a hint, unless envelopeID is empty. If file starts with a file of that
 // envelope, as a signed PDF starts with its previous version, only the further bytes cross the link between the sites.
+// After a single_site receipt it also sends file to the other site, which may be the envelope's home and unable to fetch it.
 func (c *Client) UploadFileForEnvelope(ctx context.Context, envelopeID string, file File) (FileReceipt, error) {
-	receipt, _, err := c.sendUpload(ctx, envelopeID, file)
+	receipt, upload, err := c.sendUpload(ctx, envelopeID, file)
+	if err == nil && envelopeID != "" && receipt.Durability == SingleSite && c.retryTimeout > 0 {
+		c.repeatAtOtherSites(ctx, upload)
+	}
 	return receipt, err
+}
+
+// repeatAtOtherSites ignores failures, because upload has succeeded and a site that is down must not delay it.
+func (c *Client) repeatAtOtherSites(ctx context.Context, upload *call) {
+	firstSite := upload.site.pool
+	for _, site := range c.sites {
+		var target *node
+		for attemptCount := 0; site != firstSite && attemptCount < len(site.nodes); attemptCount++ {
+			if target = site.selectHealthyNode(target); target == nil || !isRetryable(c.runAttempt(ctx, target, upload)) {
+				break
+			}
+		}
+	}
 }
 
 // sendUpload also returns its call, which can be attempted again at another site.

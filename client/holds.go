@@ -67,7 +67,7 @@ func (c *Client) changeHold(ctx context.Context, method, envelopeID, name string
 
 // sendUnkeyedWrite returns a *WriteError only if the outcome is unknown.
 func (c *Client) sendUnkeyedWrite(ctx context.Context, write *call) error {
-	err := c.trackWrite(write, func() error { return c.send(ctx, write) })
+	err := c.trackWrite(ctx, write, func() error { return c.send(ctx, write) })
 	if !write.outcome.isUnknown {
 		return errors.Unwrap(err)
 	}

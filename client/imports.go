@@ -75,15 +75,26 @@ func (c *Client) ImportEnvelope(ctx context.Context, request ImportRequest) (Rec
 // CheckImport validates request, sends no file and changes nothing. It returns the receipt if the envelope is already imported,
 // and nil if the answering site does not know it. It checks neither the existence of the documents nor the quota.
 func (c *Client) CheckImport(ctx context.Context, request ImportRequest) (*Receipt, error) {
+	preview, err := c.PreviewImport(ctx, request)
+	return preview.Receipt, err
+}
+
+// ImportPreview is the answer to the dry run of an import.
+type ImportPreview struct {
+	// Receipt is nil if the answering site does not know the import.
+	Receipt *Receipt `json:"receipt"`
+	// Fingerprint is then equal for two requests that the store takes for the same content. Nodes of release 0.3 omit it.
+	Fingerprint string `json:"fingerprint"`
+}
+
+// PreviewImport is CheckImport with the whole answer.
+func (c *Client) PreviewImport(ctx context.Context, request ImportRequest) (ImportPreview, error) {
 	check, err := newImportCall(importsPath+"/dry-run", &request, nil)
 	if err != nil {
-		return nil, err
+		return ImportPreview{}, err
 	}
 	check.requiredMember = "imported"
-	result, err := sendForJSON[struct {
-		Receipt *Receipt `json:"receipt"`
-	}](ctx, c, check)
-	return result.Receipt, err
+	return sendForJSON[ImportPreview](ctx, c, check)
 }
 
 func newImportCall(path string, request *ImportRequest, files []File) (*call, error) {

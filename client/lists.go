@@ -71,7 +71,11 @@ func (c *Client) ListEnvelopes(ctx context.Context, query ListQuery) (ListPage, 
 		"created_from": formatOptionalTime(query.CreatedFrom), "created_before": formatOptionalTime(query.CreatedBefore),
 		"party_email": query.PartyEmail, "limit": formatOptionalInteger(query.Limit), "cursor": query.Cursor,
 	})
-	return sendForJSON[ListPage](ctx, c, &call{method: http.MethodGet, path: envelopesPath, query: encoded})
+	page, err := sendForJSON[ListPage](ctx, c, &call{method: http.MethodGet, path: envelopesPath, query: encoded})
+	for _, summary := range page.Envelopes {
+		c.versions.raiseVersion(summary.ID, summary.Version)
+	}
+	return page, err
 }
 
 // IterateEnvelopes yields the items of all pages from query.Cursor on. An error is the last value. If a

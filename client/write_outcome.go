@@ -2,9 +2,11 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
@@ -12,7 +14,9 @@ import (
 
 const (
 	// otherSiteHeaderName tells a site that the other site may have created the request's envelopes.
-	otherSiteHeaderName     = "Serafin-Tried-Other-Site"
+	otherSiteHeaderName = "Serafin-Tried-Other-Site"
+	// triedSiteHeaderName tells which site may have created them, for URLs behind which a load balancer selects the site.
+	triedSiteHeaderName     = "Serafin-Tried-Site"
 	maxUnresolvedWriteCount = 10_000
 )
 
@@ -27,19 +31,26 @@ func parseTenant(token string) string {
 	return claims.Subject
 }
 
+// attemptSite is the destination of an attempt.
+type attemptSite struct {
+	pool *sitePool
+	// answeringName is the site of the node that has answered, or empty.
+	answeringName string
+}
+
 // writeOutcome is what the failed attempts of a write may have done.
 type writeOutcome struct {
 	isUnknown bool
 	// unconfirmedAttempt is the latest answer with reasonOutcomeUnknown, or nil.
 	unconfirmedAttempt error
 	// sites holds the sites that may have applied an attempt, or may still apply it.
-	sites []*sitePool
+	sites []attemptSite
 	// receiptSites holds the sites with single_site receipts for a bulk send. They join sites if those rows are requested again.
-	receiptSites []*sitePool
+	receiptSites []attemptSite
 }
 
 // recordFailure takes the error of an attempt that site may have received.
-func (o *writeOutcome) recordFailure(site *sitePool, err error) {
+func (o *writeOutcome) recordFailure(site attemptSite, err error) {
 	problem, isProblem := errors.AsType[*Problem](err)
 	if isProblem && problem.Reason == reasonOutcomeUnknown {
 		o.unconfirmedAttempt = problem
@@ -52,20 +63,30 @@ func (o *writeOutcome) recordFailure(site *sitePool, err error) {
 	o.addSite(site)
 }
 
-func (o *writeOutcome) addReceiptSite(site *sitePool) {
+func (o *writeOutcome) addReceiptSite(site attemptSite) {
 	if !slices.Contains(o.receiptSites, site) {
 		o.receiptSites = append(slices.Clip(o.receiptSites), site)
 	}
 }
 
-func (o *writeOutcome) addSite(site *sitePool) {
+func (o *writeOutcome) addSite(site attemptSite) {
 	if !slices.Contains(o.sites, site) {
 		o.sites = append(slices.Clip(o.sites), site)
 	}
 }
 
 func (o *writeOutcome) includesOtherSite(site *sitePool) bool {
-	return slices.ContainsFunc(o.sites, func(attempted *sitePool) bool { return attempted != site })
+	return slices.ContainsFunc(o.sites, func(attempted attemptSite) bool { return attempted.pool != site })
+}
+
+// formatTriedSites returns the list of sites for triedSiteHeaderName.
+func (o *writeOutcome) formatTriedSites() string {
+	var names []string
+	for _, attempted := range o.sites {
+		names = append(names, cmp.Or(attempted.answeringName, "unknown"))
+	}
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), ",")
 }
 
 // isDefinite reports whether the answering site has not applied the attempt and never will.
@@ -73,9 +94,17 @@ func (p *Problem) isDefinite() bool {
 	return p.IsNotApplied || p.IsNotAppliedHere || p.Status < http.StatusInternalServerError
 }
 
-// trackWrite runs send, which sends write, and wraps its error in a *WriteError.
-func (c *Client) trackWrite(write *call, send func() error) error {
+// trackWrite runs send, which sends write, and wraps its error in a *WriteError. Calls with one key or identity run
+// one at a time, so that each starts with the outcome of all earlier attempts.
+func (c *Client) trackWrite(ctx context.Context, write *call, send func() error) error {
 	id := writeID{c.tenant, write.path, cmp.Or(write.identity, write.idempotencyKey)}
+	if id.idempotencyKey != "" {
+		unlock, err := c.runningWrites.lockWrite(ctx, id)
+		if err != nil {
+			return &WriteError{IdempotencyKey: write.idempotencyKey, Err: err, IsOutcomeUnknown: true}
+		}
+		defer unlock()
+	}
 	write.outcome, _ = c.unresolvedWrites.Peek(id)
 	err := send()
 	switch {

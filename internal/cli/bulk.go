@@ -165,7 +165,7 @@ func (s Session) SendBulk(ctx context.Context, options BulkOptions) error {
 	if plan.request.IdempotencyKey, err = s.selectBulkKey(ctx, plan.keys); err != nil {
 		return fmt.Errorf("nothing was sent: look for an earlier bulk send with this title and these documents: %w", err)
 	}
-	earlierCount, isCountExact := s.countEnvelopes(ctx, plan.request.IdempotencyKey)
+	earlierCount, isListIncomplete := s.countEnvelopes(ctx, plan.request.IdempotencyKey)
 	counts, err := s.sendRows(ctx, plan)
 	isKeyReused := client.HasCode(err, client.CodeIdempotencyKeyReused)
 	switch {
@@ -192,7 +192,7 @@ func (s Session) SendBulk(ctx context.Context, options BulkOptions) error {
 	case earlierCount > 0:
 		s.printNote("Resumed an earlier run: at least %d of these envelopes existed already, and were not sent again.", earlierCount)
 	}
-	if !isCountExact && counts.receiptCount > earlierCount {
+	if isListIncomplete && counts.receiptCount > earlierCount {
 		s.printNote("The list of earlier envelopes was incomplete. If these rows were sent before with the same arguments, they were not sent again, "+
 			"unless only the other site had them: such rows now have two envelopes. Check 'serafin list --bulk-send-id %s' while both sites are reachable.",
 			counts.firstReceipt.BulkSendID)

@@ -29,6 +29,11 @@ func (s Session) selectBulkKey(ctx context.Context, keys []string) (string, erro
 			isLookupComplete = false
 			continue
 		}
+		if client.HasCode(err, client.CodeForbidden) {
+			s.printNote("The token lacks the scope read, so earlier runs are not looked up. If one had another order of the documents " +
+				"or another Unicode form of the title, its rows are sent again.")
+			return keys[0], nil
+		}
 		if ctx.Err() == nil && (client.HasCode(err, client.CodeUnavailable) || errors.Is(err, context.DeadlineExceeded)) {
 			// A site that has restarted in isolation accepts new envelopes, but lists none.
 			isLookupComplete = false
@@ -58,18 +63,18 @@ func (s Session) hasEnvelopes(ctx context.Context, idempotencyKey string) (isUse
 	return false, err
 }
 
-// countEnvelopes returns a lower bound for the envelopes of a bulk send, which is exact if the list is complete.
-func (s Session) countEnvelopes(ctx context.Context, idempotencyKey string) (count int, isExact bool) {
+// countEnvelopes returns a lower bound for the envelopes of a bulk send, and whether the list was incomplete or unavailable.
+// It returns 0 and false for a token that may not list.
+func (s Session) countEnvelopes(ctx context.Context, idempotencyKey string) (count int, isListIncomplete bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(optionalReadTimeout, cancel)
 	defer timer.Stop()
-	isExact = true
 	for _, err := range s.Client.IterateEnvelopes(ctx, client.ListQuery{BulkSendID: deriveBulkSendID(idempotencyKey)}) {
-		if isExact = isExact && err == nil; err == nil {
+		if isListIncomplete = isListIncomplete || err != nil && !client.HasCode(err, client.CodeForbidden); err == nil {
 			count++
 			timer.Reset(optionalReadTimeout)
 		}
 	}
-	return count, isExact
+	return count, isListIncomplete
 }

@@ -49,7 +49,9 @@ func (s Session) ImportManifest(ctx context.Context, options ImportOptions) erro
 		progress.input = file
 		// Lstat, because /dev/stdin is a link to a regular file after a redirection.
 		if info, err := os.Lstat(options.ManifestPath); err == nil && info.Mode().IsRegular() {
-			progress.inputSize, options.FilesDirectory = info.Size(), cmp.Or(options.FilesDirectory, filepath.Dir(options.ManifestPath))
+			// filepath.Dir would remove ".." lexically, also after a symbolic link.
+			manifestDirectory, _ := filepath.Split(options.ManifestPath)
+			progress.inputSize, options.FilesDirectory = info.Size(), cmp.Or(options.FilesDirectory, manifestDirectory)
 		}
 	}
 	directory, err := manifest.OpenDirectory(cmp.Or(options.FilesDirectory, "."))

@@ -195,13 +195,17 @@ func findActionIndex(record *client.Record, idempotencyKey string) int {
 }
 
 // uploadInlineFiles turns files into references, so that no transfer lies between the next read and its action.
+// A file with a single_site receipt stays inline, because the envelope's home may be unable to fetch it.
 func (s Session) uploadInlineFiles(ctx context.Context, files []client.File) error {
 	for index, file := range files {
 		if file.Content != nil {
-			if _, err := s.Client.UploadFile(ctx, file); err != nil {
+			receipt, err := s.Client.UploadFile(ctx, file)
+			if err != nil {
 				return err
 			}
-			files[index].Content = nil
+			if receipt.Durability != client.SingleSite {
+				files[index].Content = nil
+			}
 		}
 	}
 	return nil

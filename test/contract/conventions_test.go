@@ -169,7 +169,11 @@ func testFreshReads(t *testing.T, c *cluster) {
 // newStalledRequest returns r with only the first half of its body, and a function that ends the stall.
 func newStalledRequest(r request) (stalled request, abort func()) {
 	reader, writer := io.Pipe()
-	r.stream = io.MultiReader(bytes.NewReader(r.body[:len(r.body)/2]), reader)
+	// The HTTP/2 transport ends its read of the body by closing it.
+	r.stream = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(bytes.NewReader(r.body[:len(r.body)/2]), reader), reader}
 	return r, func() { writer.CloseWithError(io.ErrUnexpectedEOF) }
 }
 

@@ -102,6 +102,9 @@ func (e endpoint) openResponse(r request) (*http.Response, error) {
 	for name, value := range r.header {
 		outgoing.Header.Set(name, value)
 	}
+	if outgoing.URL.Scheme == "https" {
+		return getHTTP2Client().Do(outgoing)
+	}
 	return httpClient.Do(outgoing)
 }
 

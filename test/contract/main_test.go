@@ -43,7 +43,10 @@ func (c *cluster) runInParallel(t *testing.T, tests ...clusterTest) {
 
 // TestAPI covers everything that needs no fault.
 func TestAPI(t *testing.T) {
-	c := startCluster(t, t.TempDir(), "--base-port", "0", "--rtt", "4ms")
+	startCluster(t, t.TempDir(), "--base-port", "0", "--rtt", "4ms").runAPITests(t)
+}
+
+func (c *cluster) runAPITests(t *testing.T) {
 	// These measure or exhaust a resource of the whole cluster.
 	c.runSerially(t, testStatus, testLargestFile, testOverload)
 	c.runInParallel(t,

@@ -24,28 +24,36 @@ import (
 
 // startHAProxy runs the example configuration on a Unix socket, without TLS, which a local cluster lacks. It returns a client.
 func (f *fixture) startHAProxy(program string) *client.Client {
+	urlsByName := map[string]string{}
+	for _, node := range f.File.Nodes {
+		urlsByName[node.Name] = node.URL
+	}
+	return startHAProxyForURLs(f.t, program, urlsByName, f.File.Tokens[testcluster.Tenant])
+}
+
+func startHAProxyForURLs(t *testing.T, program string, urlsByName map[string]string, token string) *client.Client {
 	directory, err := os.MkdirTemp("", "haproxy") // The path of a socket must be short.
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { require.NoError(f.t, os.RemoveAll(directory)) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 	socketPath, configurationPath := filepath.Join(directory, "api.sock"), filepath.Join(directory, "haproxy.cfg")
 	replacements := []string{":443 ssl crt public.pem", socketPath, " ssl verify required ca-file ca.pem", ""}
-	for _, node := range f.File.Nodes {
-		replacements = append(replacements, fmt.Sprintf("10.0.%d.%s:7100", node.Name[0]-'a'+1, node.Name[1:]), strings.TrimPrefix(node.URL, "http://"))
+	for name, url := range urlsByName {
+		replacements = append(replacements, fmt.Sprintf("10.0.%d.%s:7100", name[0]-'a'+1, name[1:]), strings.TrimPrefix(url, "http://"))
 	}
-	configuration := strings.NewReplacer(replacements...).Replace(readFile(f.t, repositoryRoot, "deploy/haproxy/haproxy.cfg"))
-	require.NotContains(f.t, configuration, " 10.0.", "an address of the example was not replaced")
-	require.NoError(f.t, os.WriteFile(configurationPath, []byte(configuration), 0o600))
-	process := exec.CommandContext(f.t.Context(), program, "-db", "-n", "200", "-f", configurationPath)
-	process.Stderr = f.t.Output()
-	require.NoError(f.t, process.Start())
-	f.t.Cleanup(func() { _ = process.Wait() }) // The end of the test has killed it.
+	configuration := strings.NewReplacer(replacements...).Replace(readFile(t, repositoryRoot, "deploy/haproxy/haproxy.cfg"))
+	require.NotContains(t, configuration, " 10.0.", "an address of the example was not replaced")
+	require.NoError(t, os.WriteFile(configurationPath, []byte(configuration), 0o600))
+	process := exec.CommandContext(t.Context(), program, "-db", "-n", "200", "-f", configurationPath)
+	process.Stderr = t.Output()
+	require.NoError(t, process.Start())
+	t.Cleanup(func() { _ = process.Wait() }) // The end of the test has killed it.
 	balanced, err := client.New(client.Options{
-		Token: f.File.Tokens[testcluster.Tenant], Sites: []client.Site{{Name: "a", URLs: []string{"http://haproxy"}}},
+		Token: token, Sites: []client.Site{{Name: "a", URLs: []string{"http://haproxy"}}},
 		Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "unix", socketPath)
 		}},
 	})
-	require.NoError(f.t, err)
+	require.NoError(t, err)
 	return balanced
 }
 

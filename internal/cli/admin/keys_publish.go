@@ -48,12 +48,13 @@ func (a *KeyAdministrator) publishChange(ctx context.Context, change keychange.C
 // distributeSealKey fails unless every member has stored key. It sends nothing while any node lists a member that
 // does not answer: that may be a decommissioned one, to which the node would pass the key on.
 func (a *KeyAdministrator) distributeSealKey(ctx context.Context, key jose.JSONWebKey) (*KeyResult, error) {
-	change := keychange.Change{Kind: keychange.AddSealKey, Key: &key}
-	signed, err := keychange.SignChange(a.operator.GetAuthorityKey(), change)
+	known, err := requireAllNodes(a.QueryNodes(ctx))
 	if err != nil {
 		return nil, err
 	}
-	known, err := requireAllNodes(a.QueryNodes(ctx))
+	// The sequence tells a node that key is newer than its active key, so that it accepts the links of nodes that activate key first.
+	change := keychange.Change{Kind: keychange.AddSealKey, Key: &key, Sequence: known.getNextSequence()}
+	signed, err := keychange.SignChange(a.operator.GetAuthorityKey(), change)
 	if err != nil {
 		return nil, err
 	}

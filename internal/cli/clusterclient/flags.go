@@ -169,7 +169,10 @@ func (f *TenantFlags) NewClient() (*client.Client, error) { return f.newClient(t
 func (f *TenantFlags) NewAnonymousClient() (*client.Client, error) { return f.newClient(false) }
 
 func (f *TenantFlags) newClient(needsToken bool) (*client.Client, error) {
-	resolved := f.applyEnvironment()
+	resolved, err := f.applyEnvironment()
+	if err != nil {
+		return nil, err
+	}
 	cluster, err := resolved.ReadCluster()
 	if err != nil {
 		return nil, err
@@ -196,20 +199,38 @@ func (f *TenantFlags) newClient(needsToken bool) (*client.Client, error) {
 
 // applyEnvironment takes the location from the flags or from the environment, never from both: a token
 // of the environment's cluster file must not go to a URL on the command line.
-func (f *TenantFlags) applyEnvironment() *connectionFlags {
+func (f *TenantFlags) applyEnvironment() (*connectionFlags, error) {
 	resolved := f.connectionFlags
 	if resolved.clusterPath == "" && len(resolved.urls) == 0 {
-		resolved.clusterPath = os.Getenv(clusterVariable)
-		resolved.urls = strings.Fields(strings.ReplaceAll(os.Getenv(urlVariable), ",", " "))
+		clusterPath, clusterErr := readVariable(clusterVariable)
+		urls, urlErr := readVariable(urlVariable)
+		resolved.clusterPath, resolved.urls = clusterPath, strings.Fields(strings.ReplaceAll(urls, ",", " "))
+		return &resolved, cmp.Or(clusterErr, urlErr)
 	}
-	return &resolved
+	return &resolved, nil
+}
+
+// readVariable returns "" for an unset variable. An empty one is an error, because a default would select another tenant or cluster.
+func readVariable(name string) (string, error) {
+	value, isSet := os.LookupEnv(name)
+	if isSet && strings.Trim(value, ", \t\r\n") == "" {
+		return "", fmt.Errorf("$%s is empty; give it a value or unset it", name)
+	}
+	return value, nil
 }
 
 func (f *TenantFlags) selectToken(cluster *clusterfile.File) (string, error) {
-	if token := os.Getenv(tokenVariable); token != "" && f.tenant == "" {
-		return token, nil
+	tenant := f.tenant
+	if tenant == "" {
+		token, err := readVariable(tokenVariable)
+		if token != "" || err != nil {
+			return token, err
+		}
+		if tenant, err = readVariable(tenantVariable); err != nil {
+			return "", err
+		}
 	}
-	tenant, tenants := cmp.Or(f.tenant, os.Getenv(tenantVariable)), slices.Sorted(maps.Keys(cluster.Tokens))
+	tenants := slices.Sorted(maps.Keys(cluster.Tokens))
 	switch {
 	case len(tenants) == 0:
 		return "", fmt.Errorf("no token: set $%s or --token-file, or use --tenant with a --cluster file that has tokens", tokenVariable)
@@ -224,7 +245,8 @@ func (f *TenantFlags) selectToken(cluster *clusterfile.File) (string, error) {
 }
 
 func (f *TenantFlags) completeTenant(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
-	cluster, err := clusterfile.Read(f.applyEnvironment().clusterPath)
+	resolved, _ := f.applyEnvironment() // The command itself reports an empty variable.
+	cluster, err := clusterfile.Read(resolved.clusterPath)
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}

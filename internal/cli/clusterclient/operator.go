@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -51,7 +50,13 @@ func (f *OperatorFlags) ReadClusterWithToken() (*clusterfile.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cluster.OperatorToken = cmp.Or(fileToken, f.token, os.Getenv(OperatorTokenVariable), cluster.OperatorToken); cluster.OperatorToken == "" {
+	token := cmp.Or(fileToken, f.token)
+	if token == "" {
+		if token, err = readVariable(OperatorTokenVariable); err != nil {
+			return nil, err
+		}
+	}
+	if cluster.OperatorToken = cmp.Or(token, cluster.OperatorToken); cluster.OperatorToken == "" {
 		return nil, fmt.Errorf("%w: set --token-file, --token, $%s, or operator_token in %s", ErrNoOperatorToken, OperatorTokenVariable, f.clusterFlagName)
 	}
 	return cluster, nil

@@ -1,11 +1,14 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 
 	"serafin.example/store/client"
@@ -21,12 +24,27 @@ type Directory struct {
 
 // OpenDirectory opens the directory to which paths are relative. The caller must call Close.
 func OpenDirectory(path string) (*Directory, error) {
-	path, err := filepath.Abs(path)
+	absolutePath, err := findAbsolutePath(path)
 	if err != nil {
 		return nil, err
 	}
 	root, err := os.OpenRoot(path)
-	return &Directory{root, path}, err
+	return &Directory{root, absolutePath}, err
+}
+
+// findAbsolutePath resolves ".." as the kernel does. filepath.Abs removes it lexically, also after a symbolic link.
+func findAbsolutePath(path string) (string, error) {
+	if !slices.Contains(strings.Split(path, "/"), "..") {
+		return filepath.Abs(path)
+	}
+	if !filepath.IsAbs(path) {
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = workingDirectory + "/" + path
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 // Close releases the directory.
@@ -54,7 +72,7 @@ func (d *Directory) hashDocuments(documents []document) (files []client.File, er
 func (d *Directory) hashDocument(listed document) (file client.File, err error) {
 	path := listed.Path
 	if filepath.IsAbs(path) {
-		if path, err = filepath.Rel(d.path, path); err != nil {
+		if path, err = d.findRelativePath(path); err != nil {
 			return file, err
 		}
 	}
@@ -81,6 +99,30 @@ func (d *Directory) hashDocument(listed document) (file client.File, err error) 
 		err = fmt.Errorf("the file has the SHA-256 %s, but the line states %s", file.SHA256, listed.SHA256)
 	}
 	return file, err
+}
+
+// findRelativePath takes an absolute path, which may reach the directory through other symbolic links than d.path.
+// It returns path itself if no prefix of it is the directory.
+func (d *Directory) findRelativePath(path string) (string, error) {
+	rootInfo, err := d.root.Stat(".")
+	if err != nil {
+		return "", err
+	}
+	for index, character := range path {
+		if character != '/' {
+			continue
+		}
+		info, err := os.Stat(path[:index+1])
+		if isSystemFailure(err) {
+			return "", err
+		} else if err != nil {
+			break
+		}
+		if os.SameFile(info, rootInfo) {
+			return cmp.Or(strings.TrimLeft(path[index:], "/"), "."), nil
+		}
+	}
+	return path, nil
 }
 
 func closeFiles(files []client.File) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
@@ -26,7 +27,7 @@ const (
 
 // Store is the part of *client.Client that an import needs.
 type Store interface {
-	CheckImport(context.Context, client.ImportRequest) (*client.Receipt, error)
+	PreviewImport(context.Context, client.ImportRequest) (client.ImportPreview, error)
 	ImportEnvelope(context.Context, client.ImportRequest) (client.Receipt, error)
 	UploadFile(context.Context, client.File) (client.FileReceipt, error)
 }
@@ -45,14 +46,14 @@ func (i *lineImporter) importEntry(ctx context.Context, parsed *entry, current *
 		return err
 	}
 	request := parsed.buildRequest(files)
-	switch known, err := i.Store.CheckImport(ctx, request); {
+	switch preview, err := i.Store.PreviewImport(ctx, request); {
 	case err != nil:
 		return err
-	case known != nil:
-		current.result.setReceipt(AlreadyImported, *known)
+	case preview.Receipt != nil:
+		current.result.setReceipt(AlreadyImported, *preview.Receipt)
 		return nil
 	case i.IsDryRun:
-		return current.predictOutcome(request)
+		return current.predictOutcome(request, preview.Fingerprint)
 	}
 	receipt, err := i.sendImport(ctx, request)
 	if err == nil {
@@ -62,34 +63,43 @@ func (i *lineImporter) importEntry(ctx context.Context, parsed *entry, current *
 }
 
 func (i *lineImporter) sendImport(ctx context.Context, request client.ImportRequest) (receipt client.Receipt, err error) {
-	var inlineSize int64
-	for _, file := range request.Documents {
-		inlineSize += file.Size
-	}
-	if inlineSize > maxInlineSize {
+	if sumInlineSizes(request.Documents) > maxInlineSize {
 		if request.Documents, err = i.uploadFiles(ctx, request.Documents); err != nil {
 			return receipt, err
 		}
-		inlineSize = 0
 	}
-	err = i.runUpload(ctx, inlineSize, func() (err error) {
+	err = i.runUpload(ctx, sumInlineSizes(request.Documents), func() (err error) {
 		receipt, err = i.Store.ImportEnvelope(ctx, request)
 		return err
 	})
 	return receipt, err
 }
 
-// uploadFiles returns files without their content.
+func sumInlineSizes(files []client.File) (size int64) {
+	for _, file := range files {
+		if file.Content != nil {
+			size += file.Size
+		}
+	}
+	return size
+}
+
+// uploadFiles returns files without their content, except for those with a single_site receipt: the import may
+// go to the other site, which cannot fetch them.
 func (i *lineImporter) uploadFiles(ctx context.Context, files []client.File) (references []client.File, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxUploadsPerLine)
-	for _, file := range files {
-		if references = append(references, file.GetReference()); file.Content == nil {
+	references = slices.Clone(files)
+	for index, file := range files {
+		if file.Content == nil {
 			continue
 		}
 		group.Go(func() error {
 			return i.runUpload(ctx, file.Size, func() error {
-				_, err := i.Store.UploadFile(ctx, file)
+				receipt, err := i.Store.UploadFile(ctx, file)
+				if receipt.Durability != client.SingleSite {
+					references[index] = file.GetReference()
+				}
 				return err
 			})
 		})
@@ -107,17 +117,17 @@ func (i *lineImporter) runUpload(ctx context.Context, size int64, upload func() 
 	return upload()
 }
 
-// predictOutcome takes a valid request that the store does not know.
-func (t *task) predictOutcome(request client.ImportRequest) error {
+// predictOutcome takes a valid request that the store does not know. fingerprint is empty if a node of release 0.3 has answered.
+func (t *task) predictOutcome(request client.ImportRequest, fingerprint string) error {
 	encoded, err := json.Marshal(request, json.Deterministic(true))
 	if err != nil {
 		return err
 	}
-	content := newContent{t.result.LineNumber, sha256.Sum256(encoded)}
+	content := newContent{t.result.LineNumber, sha256.Sum256(encoded), fingerprint}
 	switch {
 	case t.firstContent.lineNumber == 0:
 		t.result.Outcome, t.firstContent = New, content
-	case t.firstContent.digest == content.digest:
+	case t.firstContent.digest == content.digest || fingerprint != "" && t.firstContent.fingerprint == fingerprint:
 		t.result.Outcome = AlreadyImported
 	default:
 		t.result.Outcome, t.result.Message = Changed, fmt.Sprintf("line %d has the same identity and other content", t.firstContent.lineNumber)

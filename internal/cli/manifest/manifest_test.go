@@ -32,14 +32,19 @@ func newLine(externalID any) string {
 
 // fakeStore keeps the JSON of each import by its external id.
 type fakeStore struct {
-	// intercept, unless nil, runs before each CheckImport.
+	// intercept, unless nil, runs before each PreviewImport.
 	intercept   func(context.Context, client.ImportRequest) error
 	mutex       sync.Mutex
 	imports     map[string]string
 	uploadCount int
 }
 
-func (s *fakeStore) CheckImport(ctx context.Context, request client.ImportRequest) (*client.Receipt, error) {
+func (s *fakeStore) PreviewImport(ctx context.Context, request client.ImportRequest) (client.ImportPreview, error) {
+	receipt, err := s.findReceipt(ctx, request)
+	return client.ImportPreview{Receipt: receipt}, err
+}
+
+func (s *fakeStore) findReceipt(ctx context.Context, request client.ImportRequest) (*client.Receipt, error) {
 	if s.intercept != nil {
 		if err := s.intercept(ctx, request); err != nil {
 			return nil, err

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
+	"syscall"
 
 	"serafin.example/store/client"
 )
@@ -24,7 +26,7 @@ const (
 	Changed Outcome = "changed"
 	// Invalid means that the line or one of its files must be corrected.
 	Invalid Outcome = "invalid"
-	// Unfinished means that the cluster gave no verdict on the line. It may have been imported.
+	// Unfinished means that the line has no verdict, because the cluster or this machine has failed. It may have been imported.
 	Unfinished Outcome = "unfinished"
 )
 
@@ -68,6 +70,8 @@ func classifyError(err error) Outcome {
 	switch {
 	case isNetworkError || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrVerification):
 		return Unfinished
+	case !isProblem && isSystemFailure(err):
+		return Unfinished
 	case !isProblem:
 		return Invalid
 	}
@@ -83,8 +87,16 @@ func classifyError(err error) Outcome {
 	}
 }
 
+// isSystemFailure reports whether err is an error of the operating system, such as EMFILE or EIO, that a document's path does not explain.
+func isSystemFailure(err error) bool {
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && !slices.Contains([]syscall.Errno{
+		syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR, syscall.EACCES, syscall.EPERM, syscall.ELOOP, syscall.ENAMETOOLONG, syscall.EINVAL, syscall.ENXIO,
+	}, errno)
+}
+
 // affectsAllLines reports whether every later line would fail too, as for a token without the scope or a full quota.
 func (r *Result) affectsAllLines() bool {
 	problem, isProblem := errors.AsType[*client.Problem](r.failure)
-	return isProblem && !problem.Retryable && problem.Status < http.StatusInternalServerError && problem.Status != http.StatusRequestEntityTooLarge
+	return isProblem && problem.Code != "" && !problem.Retryable && problem.Status < http.StatusInternalServerError
 }

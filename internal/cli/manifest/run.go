@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	recentIdentityCount = 1 << 15
 	// maxOpenFileCount bounds the documents of all lines in progress.
 	maxOpenFileCount = 2048
+	// The documents and the lines in progress each get one descriptorShareDivisor-th of the descriptors. The rest is for idle connections.
+	descriptorShareDivisor = 4
 	// maxUnfinishedCount unfinished lines end a run. Fewer must not block the lines behind them.
 	maxUnfinishedCount = 8
 )
@@ -49,6 +52,8 @@ type task struct {
 type newContent struct {
 	lineNumber int
 	digest     client.Hash
+	// fingerprint ignores what the store normalizes, such as a stated default.
+	fingerprint string
 }
 
 // ImportManifest imports the lines of input concurrently, in bounded memory. It calls report with their results, in
@@ -56,11 +61,14 @@ type newContent struct {
 // Otherwise a read of input may still be in progress.
 func ImportManifest(ctx context.Context, input io.Reader, options Options, report func(Result) error) error {
 	ctx, cancel := context.WithCancel(ctx)
+	descriptorShare := max(tcpsocket.ReadDescriptorLimit()/descriptorShareDivisor, 1)
+	options.Concurrency = min(options.Concurrency, descriptorShare)
+	fileSlotCount := int64(min(maxOpenFileCount, descriptorShare))
 	d := &dispatcher{
 		importer:  lineImporter{Options: options, uploadBudget: semaphore.NewWeighted(maxUploadSize)},
 		pending:   make(chan *task, maxPendingCount),
-		lineSlots: semaphore.NewWeighted(int64(options.Concurrency)), fileSlots: semaphore.NewWeighted(maxOpenFileCount),
-		cancel: cancel,
+		lineSlots: semaphore.NewWeighted(int64(options.Concurrency)), fileSlots: semaphore.NewWeighted(fileSlotCount),
+		fileSlotCount: fileSlotCount, cancel: cancel, unfinishedLines: map[client.Hash]int{},
 	}
 	d.recentTasks, _ = simplelru.NewLRU[client.Hash, *task](recentIdentityCount, nil) // Fails only for a capacity below 1.
 	var readErr error
@@ -110,12 +118,14 @@ type dispatcher struct {
 	importer             lineImporter
 	pending              chan *task
 	lineSlots, fileSlots *semaphore.Weighted
+	fileSlotCount        int64
 	// recentTasks maps the digest of an identity to its last line.
 	recentTasks *simplelru.LRU[client.Hash, *task]
 	cancel      context.CancelFunc
 
-	mutex           sync.Mutex
-	unfinishedCount int
+	mutex sync.Mutex
+	// unfinishedLines maps the digest of an identity to the number of its unfinished line.
+	unfinishedLines map[client.Hash]int
 	stopReason      error
 }
 
@@ -146,7 +156,7 @@ func limitText(text string) string { return fmt.Sprintf("%.255s", text) }
 
 // startTask runs the lines of one identity in their order, so that the first one is imported.
 func (d *dispatcher) startTask(ctx context.Context, parsed *entry, current *task) error {
-	fileCount := int64(len(parsed.Documents))
+	fileCount := min(int64(len(parsed.Documents)), d.fileSlotCount)
 	if err := d.fileSlots.Acquire(ctx, fileCount); err != nil {
 		return err
 	}
@@ -164,22 +174,32 @@ func (d *dispatcher) startTask(ctx context.Context, parsed *entry, current *task
 			<-previous.done
 			current.firstContent = previous.firstContent
 		}
-		if err := d.importer.importEntry(ctx, parsed, current); err != nil {
+		if lineNumber := d.findUnfinishedLine(key); lineNumber > 0 {
+			current.result.Outcome, current.result.Message = Unfinished, fmt.Sprintf("line %d has the same identity and is unfinished", lineNumber)
+		} else if err := d.importer.importEntry(ctx, parsed, current); err != nil {
 			current.result.setError(err)
-			d.observeFailure(ctx, current.result)
+			d.observeFailure(ctx, key, current.result)
 		}
 	}()
 	return nil
 }
 
-// observeFailure stops the run if the cluster, and not a line, is the cause.
-func (d *dispatcher) observeFailure(ctx context.Context, result *Result) {
+// findUnfinishedLine returns 0 if every earlier line with the identity has a verdict.
+func (d *dispatcher) findUnfinishedLine(identityDigest client.Hash) (lineNumber int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if result.Outcome != Unfinished || ctx.Err() != nil {
+	return d.unfinishedLines[identityDigest]
+}
+
+// observeFailure stops the run if the cluster, and not a line, is the cause.
+func (d *dispatcher) observeFailure(ctx context.Context, identityDigest client.Hash, result *Result) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if result.Outcome != Unfinished {
 		return
 	}
-	if d.unfinishedCount++; result.affectsAllLines() || d.unfinishedCount >= maxUnfinishedCount {
+	d.unfinishedLines[identityDigest] = result.LineNumber
+	if ctx.Err() == nil && (result.affectsAllLines() || len(d.unfinishedLines) >= maxUnfinishedCount) {
 		d.stopReason = fmt.Errorf("line %d: %w", result.LineNumber, result.failure)
 		d.cancel()
 	}

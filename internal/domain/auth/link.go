@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -51,8 +52,11 @@ func DeriveLinkKey(sealKey jose.JSONWebKey) ([]byte, error) {
 	return hkdf.Key(sha256.New, privateKey.Seed(), nil, linkKeyPurpose, sha256.Size)
 }
 
-// SetLinkKey takes a result of DeriveLinkKey, and ends the links of any other key. It must precede SignLink and VerifyLink.
-func (v *Verifier) SetLinkKey(key []byte) { v.linkKey.Store(&key) }
+// SetLinkKey takes results of DeriveLinkKey, and ends the links of any other key. It must precede SignLink and VerifyLink.
+// pendingKeys only verify: another node may have activated one of them already.
+func (v *Verifier) SetLinkKey(key []byte, pendingKeys ...[]byte) {
+	v.linkKeys.Store(new(append([][]byte{key}, pendingKeys...)))
+}
 
 // SignLink signs link on behalf of a tenant's token. It first lowers link.ExpiryUnixTime to the expiry of token.
 func (v *Verifier) SignLink(token string, link *Link) (string, error) {
@@ -68,7 +72,7 @@ func (v *Verifier) SignLink(token string, link *Link) (string, error) {
 	if !verified.issuedAt.IsZero() {
 		content.TokenIssuedAtUnixMicro = verified.issuedAt.UnixMicro()
 	}
-	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: jose.HS256, Key: *v.linkKey.Load()}, nil)
+	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: jose.HS256, Key: (*v.linkKeys.Load())[0]}, nil)
 	if err != nil {
 		return "", fmt.Errorf("create signer for links: %w", err)
 	}
@@ -82,7 +86,8 @@ func (v *Verifier) VerifyLink(signed string, now time.Time) (Link, Identity, err
 	}
 	var content linkPayload
 	parsed, err := jwt.ParseSigned(signed, []jose.SignatureAlgorithm{jose.HS256})
-	if err != nil || parsed.Claims(*v.linkKey.Load(), &content) != nil || len(content.Hash) != len(ids.Hash{}) {
+	isSignedWith := func(key []byte) bool { return parsed.Claims(key, &content) == nil }
+	if err != nil || !slices.ContainsFunc(*v.linkKeys.Load(), isSignedWith) || len(content.Hash) != len(ids.Hash{}) {
 		return Link{}, Identity{}, errors.New("link is incomplete, altered, from another cluster, or from before a rotation of the seal key")
 	}
 	if expiresAt := time.Unix(content.ExpiryUnixTime, 0); !now.Before(expiresAt) {

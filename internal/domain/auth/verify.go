@@ -45,7 +45,7 @@ type verifiedToken struct {
 // Verifier checks tokens against public keys and a revocation list. It is safe for concurrent use.
 type Verifier struct {
 	policy        atomic.Pointer[policy]
-	linkKey       atomic.Pointer[[]byte]
+	linkKeys      atomic.Pointer[[][]byte]
 	hasPassed     func(deadline time.Time) bool
 	authorityKeys []crypto.PublicKey
 }

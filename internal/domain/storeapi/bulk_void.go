@@ -9,6 +9,8 @@ type BulkVoid struct {
 	Request *envelope.Request
 	// Cursor is empty, or a BulkVoidReport.NextCursor of either site.
 	Cursor string
+	// CheckClient, unless nil, fails if the client no longer waits for the answer.
+	CheckClient func() error
 }
 
 // BulkVoidReport is the body of POST /v1/bulk-sends/{id}/void. It counts the envelopes since the start of the pass.

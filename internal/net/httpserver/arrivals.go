@@ -10,6 +10,14 @@ import (
 // maxTimeoutFactor bounds the extensions of one read, because duplicate segments also count as arrivals.
 const maxTimeoutFactor = 16
 
+// getBodyTimeout returns the timeout of one read of the body. A proxy hides the arrivals, so its requests get all extensions at once.
+func getBodyTimeout(options *Options, exchange Exchange) time.Duration {
+	if exchange.CountHeaders("X-Forwarded-For") > 0 || exchange.CountHeaders("Forwarded") > 0 {
+		return maxTimeoutFactor * options.BodyTimeout
+	}
+	return options.BodyTimeout
+}
+
 // arrivalObserver detects data that has arrived but cannot be read yet: the segments after a lost one, or part of a TLS record.
 type arrivalObserver struct {
 	// accepted is the TCP connection below TLS.

@@ -114,7 +114,7 @@ func (c *connection) openBody() {
 		c.body.chunks = httputil.NewChunkedReader(c.reader)
 	}
 	c.body.isContinueExpected = c.head.IsHTTP11() && bytes.EqualFold(c.GetHeader("Expect"), []byte("100-continue"))
-	c.socket.limitEachRead(c.server.options.BodyTimeout)
+	c.socket.limitEachRead(getBodyTimeout(&c.server.options, c))
 }
 
 // ReadBody implements Exchange.

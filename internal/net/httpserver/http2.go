@@ -25,7 +25,7 @@ type http2Server struct {
 	server   *http.Server
 	pending  chan net.Conn
 	stopping <-chan struct{}
-	entries  sync.Map // *tls.Conn to *connlimit.Entry
+	entries  sync.Map // *http2Connection to *connlimit.Entry
 }
 
 type arrivalObserverKey struct{}
@@ -47,9 +47,12 @@ func newHTTP2Server(options *Options, stopping <-chan struct{}) *http2Server {
 			WriteByteTimeout: options.WriteTimeout,
 		},
 	}}
+	// net/http sees the decrypted bytes of an http2Connection.
+	s.server.Protocols = new(http.Protocols)
+	s.server.Protocols.SetUnencryptedHTTP2(true)
 	s.server.ConnState = s.updateEntry
 	s.server.ConnContext = func(ctx context.Context, secured net.Conn) context.Context {
-		return context.WithValue(ctx, arrivalObserverKey{}, arrivalObserver{accepted: secured.(*tls.Conn).NetConn(), isShared: true})
+		return context.WithValue(ctx, arrivalObserverKey{}, arrivalObserver{accepted: secured.(*http2Connection).secured.NetConn(), isShared: true})
 	}
 	return s
 }
@@ -73,9 +76,10 @@ func (s *http2Server) serveConnections() {
 }
 
 func (s *http2Server) addConnection(secured *tls.Conn, entry *tcpsocket.TrackedConnection) {
-	s.entries.Store(secured, entry)
+	connection := newHTTP2Connection(secured, s.server.ReadHeaderTimeout)
+	s.entries.Store(connection, entry)
 	select {
-	case s.pending <- secured:
+	case s.pending <- connection:
 	case <-s.stopping:
 		secured.Close()
 	}
@@ -120,7 +124,7 @@ func (e *http2Exchange) ReadBody(buffer []byte) (int, error) {
 	var timer *time.Timer // nil once Read has returned
 	startTime := time.Now()
 	mutex.Lock()
-	timer = time.AfterFunc(e.options.BodyTimeout, func() {
+	timer = time.AfterFunc(getBodyTimeout(e.options, e), func() {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if timer == nil {

@@ -54,7 +54,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		r.err = err
 		c.finishBody()
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		r.err = problem.Unavailablef(problem.ReasonTimeout, "the request body made no progress for %s", c.limits.progressTimeout)
+		r.err = problem.Unavailablef(problem.ReasonTimeout, "the request body made no progress for at least %s", c.limits.progressTimeout)
 	default:
 		r.err = problem.Errorf(problem.InvalidRequest, "the request body is truncated or has an invalid transfer encoding")
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -22,13 +23,13 @@ func (c *call) sendBulk() error {
 		return err
 	}
 	send := storeapi.BulkSend{Documents: bulk.shared.Files, RowCount: len(bulk.rows), GetRow: bulk.buildRequest}
-	if send.PeerAttempt, err = parseOtherSiteHeader(c.exchange); err != nil {
+	if send.PeerAttempt, err = c.parsePeerAttempt(); err != nil {
 		return err
 	}
 	if send.SelectedRows, err = parseRowsHeader(c.exchange, send.RowCount); err != nil {
 		return err
 	}
-	if err := c.refuseAbandonedCreate(bulk.shared); err != nil {
+	if err := cmp.Or(checkReservedKey(bulk.shared), c.refuseAbandonedCreate(bulk.shared)); err != nil {
 		return err
 	}
 	stream := &rowStream{call: c, idMember: fmt.Sprintf(`,"bulk_send_id":"%x"`, bulk.shared.RequestId), needsResult: make([]bool, send.RowCount)}

@@ -30,7 +30,9 @@ func (c *call) voidBulkSend() error {
 	if err != nil {
 		return err
 	}
-	report, err := c.Store.VoidBulkSend(c.ctx, c.identity.Tenant, storeapi.BulkVoid{BulkSendID: id, Request: request, Cursor: query.values.Get("cursor")})
+	report, err := c.Store.VoidBulkSend(c.ctx, c.identity.Tenant, storeapi.BulkVoid{
+		BulkSendID: id, Request: request, Cursor: query.values.Get("cursor"), CheckClient: c.refuseAbandonedRequest,
+	})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/hex"
 	"net/http"
 	"strconv"
@@ -18,7 +19,7 @@ type requestParser func(data []byte) (*envelope.Request, error)
 func (c *call) createEnvelope() error { return c.submitCreate(parseCreate) }
 
 func (c *call) submitCreate(parse requestParser) error {
-	peerAttempt, err := parseOtherSiteHeader(c.exchange)
+	peerAttempt, err := c.parsePeerAttempt()
 	if err != nil {
 		return err
 	}
@@ -26,7 +27,7 @@ func (c *call) submitCreate(parse requestParser) error {
 	if err != nil {
 		return err
 	}
-	if err := c.refuseAbandonedCreate(request); err != nil {
+	if err := cmp.Or(checkReservedKey(request), c.refuseAbandonedCreate(request)); err != nil {
 		storeapi.AbandonFiles(staged)
 		return err
 	}

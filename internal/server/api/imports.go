@@ -3,7 +3,9 @@ package api
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"net/http"
+	"regexp"
 
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/auth"
@@ -26,10 +28,21 @@ var filePolicies = Policies{
 	http.MethodGet: {Scopes: auth.ScopeRead}, http.MethodPost: {Scopes: auth.ScopeWrite | auth.ScopeImport}, http.MethodPut: {Scopes: auth.ScopeWrite | auth.ScopeImport},
 }
 
+// importKeyPattern matches the results of deriveImportKey.
+var importKeyPattern = regexp.MustCompile(`^import:[0-9a-f]{64}$`)
+
 // deriveImportKey returns the idempotency key of an import that states none. Stored envelope ids depend on it.
 func deriveImportKey(request *envelope.Request) string {
 	digest := sha256.Sum256(appendText(appendText(nil, request.Import.Source), request.ExternalId))
 	return "import:" + hex.EncodeToString(digest[:])
+}
+
+// checkReservedKey refuses a key with which request would take the identity of an import other than itself.
+func checkReservedKey(request *envelope.Request) error {
+	if !importKeyPattern.MatchString(request.IdempotencyKey) || request.IsImport() && request.IdempotencyKey == deriveImportKey(request) {
+		return nil
+	}
+	return problem.Errorf(problem.InvalidRequest, "header Idempotency-Key is %q; the form import:SHA256 is reserved for the identities of imports", request.IdempotencyKey)
 }
 
 func (c *call) importEnvelope() error { return c.submitCreate(parseImport) }
@@ -60,13 +73,16 @@ func (c *call) checkImport() error {
 		return err
 	}
 	setIdempotencyKey(request, key)
+	if err := checkReservedKey(request); err != nil {
+		return err
+	}
 	receipt, err := c.Store.CreateEnvelope(c.ctx, c.identity.Tenant, request, nil, storeapi.WriteOptions{IsDryRun: true})
 	if err != nil && !problem.HasCode(err, problem.NotFound) {
 		return explainReusedKey(request, err)
 	}
 	c.writeAppended(http.StatusOK, func(buffer []byte) []byte {
 		if err != nil {
-			return append(buffer, `{"imported":false}`...)
+			return fmt.Appendf(buffer, `{"imported":false,"fingerprint":"%x"}`, computeFingerprint(request))
 		}
 		return append(appendReceiptMembers(append(buffer, `{"imported":true,"receipt":{`...), receipt), "}}"...)
 	})

@@ -2,6 +2,7 @@ package api
 
 import (
 	"math"
+	"strings"
 	"unicode/utf8"
 
 	"serafin.example/store/internal/base/ids"
@@ -284,6 +285,8 @@ func parseIdempotencyKey(exchange httpserver.Exchange) (string, error) {
 		return "", problem.Errorf(problem.InvalidRequest, "header Idempotency-Key occurs %d times; expected at most one", valueCount)
 	case !utf8.ValidString(key):
 		return "", problem.Errorf(problem.InvalidRequest, "header Idempotency-Key is %.80q; expected valid UTF-8", key)
+	case strings.Trim(key, " \t") != key: // Only HTTP/2 delivers it, so a repeat over HTTP/1.1 would have another key.
+		return "", problem.Errorf(problem.InvalidRequest, "header Idempotency-Key is %.80q; expected no leading or trailing white space", key)
 	case length == 0 || length > maxIdempotencyKeyLength:
 		return "", problem.Errorf(problem.InvalidRequest,
 			"header Idempotency-Key %.80q has %d characters; expected 1 to %d", key, length, maxIdempotencyKeyLength)

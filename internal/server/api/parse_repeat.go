@@ -11,10 +11,39 @@ import (
 
 const (
 	otherSiteHeaderName = "Serafin-Tried-Other-Site"
+	triedSiteHeaderName = "Serafin-Tried-Site"
 	rowsHeaderName      = "Serafin-Rows"
 )
 
 var peerAttemptsByValue = map[string]storeapi.PeerAttempt{"false": storeapi.NoPeerAttempt, "true": storeapi.UnknownPeerAttempt, "strict": storeapi.StrictPeerAttempt}
+
+// parsePeerAttempt returns what the request states about earlier attempts at the site that is not this node's.
+func (c *call) parsePeerAttempt() (storeapi.PeerAttempt, error) {
+	attempt, err := parseOtherSiteHeader(c.exchange)
+	valueCount := c.exchange.CountHeaders(triedSiteHeaderName)
+	if err != nil || valueCount == 0 {
+		return attempt, err
+	}
+	value := string(c.exchange.GetHeader(triedSiteHeaderName))
+	sites, mode, _ := strings.Cut(value, ";")
+	siteAttempt, isValid := peerAttemptsByValue[strings.TrimSpace(mode)]
+	for site := range strings.SplitSeq(sites, ",") {
+		switch site = strings.TrimSpace(site); site {
+		case "a", "b":
+			if !strings.HasPrefix(c.NodeName, site) && attempt != storeapi.StrictPeerAttempt && siteAttempt != storeapi.NoPeerAttempt {
+				attempt = siteAttempt
+			}
+		case "unknown": // A load balancer that spans both sites replaces it.
+		default:
+			isValid = false
+		}
+	}
+	if valueCount > 1 || !isValid {
+		return attempt, problem.Errorf(problem.InvalidRequest,
+			"header %s occurs %d times, first as %.80q; expected a list of a, b and unknown, and then ;true or ;strict, once", triedSiteHeaderName, valueCount, value)
+	}
+	return attempt, nil
+}
 
 func parseOtherSiteHeader(exchange httpserver.Exchange) (storeapi.PeerAttempt, error) {
 	valueCount, value := exchange.CountHeaders(otherSiteHeaderName), string(exchange.GetHeader(otherSiteHeaderName))

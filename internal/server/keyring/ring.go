@@ -141,7 +141,7 @@ func (r *Ring) applyChanges(encoded []byte) (invalidErr error) {
 		return err
 	}
 	r.verifier.SetPolicy(next.tokenKeys, next.revocations)
-	r.verifier.SetLinkKey(next.linkKey)
+	r.verifier.SetLinkKey(next.linkKey, next.pendingLinkKeys...)
 	r.current.Store(next)
 	slog.Info("keys changed", "change_count", len(changes), "seal_key_id", next.sealer.GetKeyID(),
 		"token_key_count", len(next.tokenKeys.Keys), "revoked_token_count", len(next.revocations.TokenIDs))

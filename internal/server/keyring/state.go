@@ -40,6 +40,8 @@ type state struct {
 	sealer                 *envelope.Sealer
 	// linkKey follows from the key of sealer alone, so a leaked seal key forges no link after a rotation.
 	linkKey []byte
+	// pendingLinkKeys follow from the seal keys that were added after the latest activation.
+	pendingLinkKeys [][]byte
 	// restore is the latest change of kind SetRestore.
 	restore keychange.Change
 }
@@ -102,6 +104,15 @@ func computeState(initial InitialKeys, changes map[keychange.Digest]keychange.Si
 	})
 	if s.linkKey, err = auth.DeriveLinkKey(privateSealKeys[latest.ID]); err != nil {
 		return nil, err
+	}
+	for _, change := range changes {
+		if change.Kind == keychange.AddSealKey && change.Sequence > latest.Sequence {
+			pendingKey, err := auth.DeriveLinkKey(*change.Key)
+			if err != nil {
+				return nil, err
+			}
+			s.pendingLinkKeys = append(s.pendingLinkKeys, pendingKey)
+		}
 	}
 	s.sealer, err = envelope.NewSealer(privateSealKeys[latest.ID], slices.Collect(maps.Values(privateSealKeys))...)
 	return s, err

@@ -24,6 +24,8 @@ type Store struct {
 	ListEnvelopes func(context.Context, storeapi.ListQuery) (storeapi.ListPage, error)
 	// VoidEnvelopes returns an error or nil for each envelope that it has tried before ctx ended, in any order.
 	VoidEnvelopes func(context.Context, []ids.EnvelopeID) []error
+	// CheckClient, unless nil, fails if the client no longer waits for the answer.
+	CheckClient func() error
 }
 
 type pass struct {
@@ -77,6 +79,10 @@ func (p *pass) startPage(ctx context.Context, listCursor string) (waitForPage fu
 	var err error
 	p.prefetches.Go(func() {
 		page, err = p.ListEnvelopes(ctx, storeapi.ListQuery{Term: p.term, Limit: pageLimit, Cursor: listCursor})
+		// A page that was listed after the client left may have rows that were created after its void had returned.
+		if err == nil && p.CheckClient != nil {
+			err = p.CheckClient()
+		}
 	})
 	return func() (storeapi.ListPage, error) {
 		p.prefetches.Wait()

@@ -88,7 +88,7 @@ func (s *fakeStore) runPass(t *testing.T) (storeapi.BulkVoidReport, error) {
 	cursor := ""
 	for range 100 {
 		startTime := time.Now()
-		report, err := ContinuePass(t.Context(), Store{s.listEnvelopes, s.voidEnvelopes}, []byte{1}, cursor)
+		report, err := ContinuePass(t.Context(), Store{ListEnvelopes: s.listEnvelopes, VoidEnvelopes: s.voidEnvelopes}, []byte{1}, cursor)
 		require.Less(t, time.Since(startTime), 3500*time.Millisecond)
 		if problem.HasCode(err, problem.Unavailable) {
 			continue

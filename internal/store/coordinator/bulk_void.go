@@ -25,6 +25,7 @@ func (c *Coordinator) VoidBulkSend(ctx context.Context, tenant ids.Tenant, void 
 		VoidEnvelopes: func(ctx context.Context, envelopeIDs []ids.EnvelopeID) []error {
 			return c.applyToEnvelopes(ctx, tenant, envelopeIDs, void.Request)
 		},
+		CheckClient: void.CheckClient,
 	}, void.BulkSendID, void.Cursor)
 }
 
