@@ -98,14 +98,12 @@ func TestVerifyNamesObjectThatWasPutBack(t *testing.T) {
 		require.NoError(t, err)
 		f.runBackup(s.Cluster)
 		require.NoError(t, lock.Release(ctx))
-		f.runBackup(s.Cluster)
 
 		putBack()
 		notes, err := f.verifyWithNotes()
 		require.NoError(t, err, "a concurrent run may have written it")
 		require.Contains(t, notes, key)
-		_, err = f.newSession(s.Cluster).RunBackup(ctx, backup.RunOptions{IsFull: true})
-		require.NoError(t, err)
+		f.runBackup(s.Cluster)
 		require.Len(t, f.findEnvelopeObjectKeys(open.id), 1)
 
 		putBack()

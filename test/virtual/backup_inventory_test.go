@@ -3,6 +3,7 @@ package virtual
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"maps"
@@ -70,6 +71,25 @@ func (f *backupFixture) requireRefusedRestoreAndExport(target *testcluster.Clust
 	require.NoDirExists(f.t, outputDirectory, description)
 }
 
+// requireNewestRestored restores into an empty cluster, which must then have the steps, the purge and the holds of source.
+func (f *twoRunFixture) requireNewestRestored(source *testcluster.Cluster, description string) {
+	t, ctx := f.t, f.t.Context()
+	target := startNewCluster(t, source, func(options *testcluster.Options) {
+		options.Directory, options.NodesPerSite, options.ShardCount = filepath.Join(source.Directory, rand.Text()), 3, 1
+	})
+	counts, err := f.restoreInto(target, backup.RestoreOptions{})
+	require.NoError(t, err, description)
+	require.Subset(t, counts, map[backup.Outcome]int64{backup.OutcomeRestored: 4, backup.OutcomePurged: 1}, description)
+	requireRestored(t, target.NewClient(), readAllRecords(t, source.NewClient())...)
+	_, err = target.NewClient().GetEnvelope(ctx, f.purged.id)
+	requireErrorCode(t, err, client.CodePurged)
+	expectedHolds, sourceErr := source.NewClient().ListHolds(ctx, f.held.id)
+	holds, err := target.NewClient().ListHolds(ctx, f.held.id)
+	require.NoError(t, errors.Join(sourceErr, err), description)
+	require.Equal(t, expectedHolds, holds, description)
+	target.ApplyFaults("stop witness", "stop a", "stop b")
+}
+
 func TestEveryDeletedSwappedOrRolledBackObjectIsDetected(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		f, ctx := newTwoRunFixture(t, s.Cluster), t.Context()
@@ -121,6 +141,7 @@ func TestEveryDeletedSwappedOrRolledBackObjectIsDetected(t *testing.T) {
 				exported, err := export.VerifyExport(ctx, filepath.Join(outputDirectory, f.signed.id+".zip"), nil)
 				require.NoError(t, err, description)
 				require.Equal(t, client.StatusCompleted, exported.Record.Status, description)
+				f.requireNewestRestored(s.Cluster, description)
 			} else if !isUnread {
 				f.requireRefusedRestoreAndExport(target, backup.Selection{}, description)
 			}

@@ -88,11 +88,9 @@ func (c *catalog) checkExport(ctx context.Context, options ExportOptions) error 
 	return cmp.Or(err, c.checkProblems(options.SkipsDamage))
 }
 
-// exportEntry returns no outcome for a record of the audit log, and for an envelope of which checkExport has reported a missing object.
+// exportEntry returns no outcome for a record of the audit log.
 func (c *catalog) exportEntry(ctx context.Context, entry repository.Entry, options ExportOptions, path string) (Outcome, error) {
-	if entry.MissingErr != nil && options.SkipsDamage && (entry.MayBeOutdated || entry.HasTombstone) {
-		return "", nil
-	} else if entry.MissingErr != nil && !options.SkipsDamage {
+	if entry.MissingErr != nil && (!options.SkipsDamage || entry.MayBeOutdated || entry.HasTombstone) {
 		return "", entry.MissingErr
 	}
 	var existing *client.Step

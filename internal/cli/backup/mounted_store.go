@@ -34,3 +34,14 @@ func (s mountedStore) Put(ctx context.Context, key string, size int64, body io.R
 	}
 	return s.checkMount()
 }
+
+// Erase fails on the empty mount point, where it would report the deletion of objects that the next mount shows again.
+func (s mountedStore) Erase(ctx context.Context, prefix string) error {
+	if err := s.checkMount(); err != nil {
+		return err
+	}
+	if err := s.Store.Erase(ctx, prefix); err != nil {
+		return err
+	}
+	return s.checkMount()
+}

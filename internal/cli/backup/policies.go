@@ -41,7 +41,7 @@ func (c *catalog) visitPolicies(ctx context.Context, selection Selection, visit 
 	for _, prefix := range prefixes {
 		if err == nil {
 			err = visitConcurrently(ctx, c.Concurrency, c.inventory.ListPolicies(ctx, prefix), func(ctx context.Context, entry repository.PolicyEntry) error {
-				policy, err := c.Repository.ReadPolicy(ctx, entry.Subject)
+				policy, err := c.Repository.ReadListedPolicy(ctx, entry)
 				err = c.inventory.IgnoreDamageOfPurgedPolicy(ctx, entry.Subject, err)
 				return visit(ctx, entry.Subject, policy, cmp.Or(err, entry.MissingErr, c.checkExtraObjects(entry.Discrepancy)))
 			})

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -66,13 +68,15 @@ type progress struct {
 	stage        string
 	counts       map[Outcome]int64
 	firstProblem error
+	// problemHashes has the hash of each reported message.
+	problemHashes map[xxh3.Uint128]bool
 }
 
 // startProgress must be followed by finishReport.
 func (s Session) startProgress(stage string) *progress {
 	startBytes := s.Repository.CountTransferredBytes()
 	p := &progress{
-		notes: s.Notes, startTime: time.Now(), stage: stage, counts: map[Outcome]int64{},
+		notes: s.Notes, startTime: time.Now(), stage: stage, counts: map[Outcome]int64{}, problemHashes: map[xxh3.Uint128]bool{},
 		countBytes: func() int64 { return s.Repository.CountTransferredBytes() - startBytes },
 	}
 	p.mutex.Lock()
@@ -127,10 +131,16 @@ func (p *progress) printNote(format string, arguments ...any) {
 	fmt.Fprintf(p.notes, format+"\n", arguments...)
 }
 
-// reportProblem makes the command fail at its end.
+// reportProblem makes the command fail at its end. It ignores a repeated message, so each pass reports what it skips,
+// and none relies on an earlier pass, whose reads may have had other results.
 func (p *progress) reportProblem(err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	hash := xxh3.HashString128(err.Error())
+	if p.problemHashes[hash] {
+		return
+	}
+	p.problemHashes[hash] = true
 	if p.counts[OutcomeFailed]++; p.firstProblem == nil {
 		p.firstProblem = err
 	}

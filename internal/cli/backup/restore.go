@@ -185,8 +185,8 @@ func (r *restore) importSelection(ctx context.Context, cluster backupapi.Cluster
 		isOpen bool
 	}{{"Restoring open envelopes", true}, {"Restoring finished envelopes", false}} {
 		if _, err := r.visitEntries(ctx, pass.stage, r.options.Selection, pipelineFactor*r.Concurrency, func(ctx context.Context, entry repository.Entry) error {
-			if name, _ := entry.FindNewestBundle(); name.IsOpen != pass.isOpen || entry.MayBeOutdated && r.options.SkipsDamage {
-				return nil // checkSelection has reported a missing object.
+			if name, _ := entry.FindNewestBundle(); name.IsOpen != pass.isOpen && !entry.MayBeOutdated {
+				return nil // It belongs to the other pass. With a missing object, the two listings may disagree on that.
 			}
 			return r.restoreEntry(ctx, entry)
 		}); err != nil {

@@ -17,8 +17,8 @@ import (
 // importPolicies only adds restrictions to the cluster, and prints a note for each one that it leaves inactive.
 func (r *restore) importPolicies(ctx context.Context, cluster backupapi.Cluster) error {
 	return r.visitPolicies(ctx, r.options.Selection, func(ctx context.Context, subject ids.EnvelopeKey, policy *custody.Policy, err error) error {
-		if errors.Is(err, repository.ErrDamaged) && r.options.SkipsDamage {
-			err = nil // checkSelection has reported it, and policy has the intact objects.
+		if r.options.SkipsDamage {
+			err = r.reportDamage(err) // policy has the intact objects.
 		}
 		if err != nil || policy == nil {
 			return err

@@ -30,14 +30,18 @@ const (
 // ErrForeignRepository is wrapped by the error for a repository that belongs to another cluster.
 var ErrForeignRepository = errors.New("the repository belongs to another cluster")
 
-// checkSource compares the seal keys if source has no ClusterID. A restored cluster has one more than its repository.
+// checkSource compares the seal keys if source has no ClusterID. A restored cluster has one more than its original, and no cluster drops one.
 func (s Session) checkSource(ctx context.Context, source repository.Source, cluster backupapi.Cluster) error {
 	if source.ClusterID == "" {
 		stored, err := s.Repository.ReadSealKeys(ctx)
 		if err != nil {
 			return err
 		}
-		if source.ShardCount != cluster.ShardCount || slices.ContainsFunc(cluster.SealKeys.Keys, func(key jose.JSONWebKey) bool { return len(stored.Key(key.KeyID)) == 0 }) {
+		shardCount, err := s.Repository.InferShardCount(ctx, cluster.ShardCount)
+		if err != nil {
+			return err
+		}
+		if shardCount != cluster.ShardCount || len(stored.Keys) != len(cluster.SealKeys.Keys) || slices.ContainsFunc(cluster.SealKeys.Keys, func(key jose.JSONWebKey) bool { return len(stored.Key(key.KeyID)) == 0 }) {
 			return fmt.Errorf("%w, or cannot prove the opposite: its object source is damaged, and it has other seal keys or shards than cluster %s; use a new repository", ErrForeignRepository, cluster.ID)
 		}
 	} else if source.ClusterID != cluster.ID || source.ShardCount != cluster.ShardCount {
@@ -128,7 +132,10 @@ func (r *run) suggestRepair(err error) error {
 // backUpAndCommit also commits the progress of an interrupted run.
 func (r *run) backUpAndCommit(ctx context.Context) error {
 	err := r.backUpShards(ctx)
-	if err == nil && !r.isIncomplete.Load() && r.options.ignoresCursors() {
+	if err == nil && r.recorder.CanClearOverlap && !r.options.ignoresCursors() && !r.isIncomplete.Load() && !r.hasSkippedSite.Load() {
+		err = r.compareAfterOverlap(ctx)
+	}
+	if err == nil && r.options.ignoresCursors() {
 		err = r.checkUnscannedObjects(ctx)
 	}
 	var completeTime time.Time
@@ -145,6 +152,21 @@ func (r *run) backUpAndCommit(ctx context.Context) error {
 	return r.recorder.FinishRun(finishCtx, r.lock.lock, hasVisitedAllChanges, hasVisitedAllChanges && r.options.ignoresCursors())
 }
 
+// compareAfterOverlap follows a complete pass over the changes. Without that condition, every run would compare all shards during an outage or a fork.
+func (r *run) compareAfterOverlap(ctx context.Context) error {
+	err := r.checkpoints.commitRun(ctx, r.startTime)
+	if err == nil {
+		err = r.openInventory(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	r.recordCompletion(ctx)
+	r.printNote("Comparing every shard, because an earlier run has found the lock of another command.")
+	r.options.IsFull, r.checkpoints.startShards = true, r.inventory.GetCheckpoint().Shards
+	return r.backUpShards(ctx)
+}
+
 // loadSource binds an unused repository to the cluster, and replaces a damaged source.
 func (r *run) loadSource(ctx context.Context) (cluster backupapi.Cluster, err error) {
 	if r.options.IsRepair {
@@ -156,7 +178,7 @@ func (r *run) loadSource(ctx context.Context) (cluster backupapi.Cluster, err er
 		return cluster, err
 	}
 	stored, damage := r.Repository.ReadSource(ctx)
-	if damage != nil && (stored.ShardCount == 0 || !errors.Is(damage, repository.ErrDamaged)) {
+	if repository.IgnoreDamage(damage) != nil {
 		return cluster, damage
 	}
 	if cluster, err = r.Cluster.DescribeCluster(ctx); err != nil {

@@ -19,7 +19,7 @@ func (r *run) checkUnscannedObjects(ctx context.Context) error {
 	if err == nil {
 		err = r.openInventory(ctx)
 	}
-	if err == nil {
+	if err == nil && !r.isIncomplete.Load() {
 		err = r.recordPolicies(ctx)
 	}
 	if err != nil {

@@ -72,10 +72,17 @@ func (r *Repository) readDescriptor(ctx context.Context) (found descriptor, _ er
 	return found, nil
 }
 
-// readIDFromCheckpoint returns "" unless the checkpoint proves that the location is a repository of this key and of a known format.
-func (r *Repository) readIDFromCheckpoint(ctx context.Context) string {
+// recoverID takes the descriptor that readDescriptor has refused. It returns "" unless the checkpoint, or else the source or a seal key,
+// proves that the location is a repository of this key, and unless its format is known.
+func (r *Repository) recoverID(ctx context.Context, refused descriptor) string {
 	var checkpoint Checkpoint
-	if r.readJSON(ctx, checkpointKey, &checkpoint) != nil || checkpoint.FormatVersion > formatVersion {
+	err := r.readJSON(ctx, checkpointKey, &checkpoint)
+	if errors.Is(err, ErrDamaged) && refused.Version <= formatVersion {
+		if keys, _ := r.ReadSealKeys(ctx); len(keys.Keys) > 0 || r.verifyName(ctx, sourceKey) == nil {
+			err = nil
+		}
+	}
+	if err != nil || checkpoint.FormatVersion > formatVersion {
 		return ""
 	}
 	return cmp.Or(checkpoint.RepositoryID, r.id, r.key.getID())
@@ -88,7 +95,7 @@ func Open(ctx context.Context, store objectstore.Store, key *Key) (*Repository, 
 	if err == nil {
 		r.id = found.ID
 	} else if !errors.Is(err, ErrStore) {
-		r.id = r.readIDFromCheckpoint(ctx)
+		r.id = r.recoverID(ctx, found)
 	}
 	if r.id == "" {
 		return nil, err
@@ -99,8 +106,8 @@ func Open(ctx context.Context, store objectstore.Store, key *Key) (*Repository, 
 // CheckDescriptor fails unless the location still holds the repository that Open has found. The error wraps ErrDamaged only if
 // that repository is there, and RepairDescriptor then ends it.
 func (r *Repository) CheckDescriptor(ctx context.Context) error {
-	_, err := r.readDescriptor(ctx)
-	if err != nil && !errors.Is(err, ErrStore) && !errors.Is(err, ErrDamaged) && r.readIDFromCheckpoint(ctx) == r.id {
+	found, err := r.readDescriptor(ctx)
+	if err != nil && !errors.Is(err, ErrStore) && !errors.Is(err, ErrDamaged) && r.recoverID(ctx, found) == r.id {
 		return newDamageError(DescriptorKey, err)
 	}
 	return err

@@ -116,15 +116,18 @@ func (i *Inventory) mayLackObjects(ctx context.Context) (bool, error) {
 	return i.isIncomplete.Load(), nil
 }
 
-// compareNames calls isReplaced for each recorded name that is not listed.
+// compareNames calls isReplaced for each recorded name that is not listed. Damage that it returns counts as false.
 func (i *Inventory) compareNames(ctx context.Context, prefix string, recorded, listed []string, isReplaced func(name string) (bool, error)) (result Discrepancy, _ error) {
 	for _, name := range recorded {
 		if slices.Contains(listed, name) {
 			continue
 		}
-		if isReplaced, err := isReplaced(name); err != nil {
+		switch isReplaced, err := isReplaced(name); {
+		case errors.Is(err, ErrDamaged):
+			result.MissingErr = fmt.Errorf("%w; it may be the replacement of the missing object %s", err, name)
+		case err != nil:
 			return result, err
-		} else if !isReplaced {
+		case !isReplaced:
 			result.MissingErr = newDamageError(prefix+name, errMissingObject)
 		}
 	}
@@ -212,15 +215,18 @@ func (i *Inventory) isEnvelopeObjectReplaced(ctx context.Context, entry Entry, o
 	case isMark && slices.Contains(entry.objectNames, missing.getObjectName()):
 		return false, nil
 	}
+	var unreadableErr error
 	for _, name := range entry.Bundles {
-		record, err := i.repository.ReadRecord(ctx, entry, name)
-		if IgnoreDamage(err) != nil {
+		switch record, err := i.repository.ReadRecord(ctx, entry, name); {
+		case errors.Is(err, errUnreadable):
+			unreadableErr = err
+		case IgnoreDamage(err) != nil:
 			return false, err
-		} else if err == nil && record.HasStep(missing.Version, missing.StepHash[:]) {
+		case err == nil && record.HasStep(missing.Version, missing.StepHash[:]):
 			return true, nil
 		}
 	}
-	return false, nil
+	return false, unreadableErr
 }
 
 // IgnoreDamage returns nil for an error that wraps ErrDamaged.

@@ -91,8 +91,20 @@ func (r *Repository) readPolicyObjects(ctx context.Context, subject ids.Envelope
 
 // ReadPolicy returns nil for a subject without one.
 func (r *Repository) ReadPolicy(ctx context.Context, subject ids.EnvelopeKey) (*custody.Policy, error) {
-	policy, _, err := r.readPolicyObjects(ctx, subject)
-	return policy, err
+	return r.ReadListedPolicy(ctx, PolicyEntry{Subject: subject})
+}
+
+// ReadListedPolicy is ReadPolicy, and also returns damage if an object of listed has been deleted without a replacement.
+func (r *Repository) ReadListedPolicy(ctx context.Context, listed PolicyEntry) (*custody.Policy, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		policy, current, err := r.readPolicyObjects(ctx, listed.Subject)
+		missingNames := slices.DeleteFunc(subtractNames(listed.objectNames, current.objectNames), func(name string) bool { return parseGeneration(name) < current.getGeneration() })
+		if err != nil || len(missingNames) == 0 {
+			return policy, err
+		} else if attemptCount == maxReadAttemptCount { // A listing during a replacement may lack both objects.
+			return policy, newDamageError(getPolicyPrefix(listed.Subject)+missingNames[0], errMissingObject)
+		}
+	}
 }
 
 // UpdatePolicy stores the result of update, and returns the resulting objects. Damaged objects are an error unless replacesDamage is set.

@@ -39,6 +39,8 @@ type Recorder struct {
 	hasGarbage    bool
 	// HasRaisedFormat means that the earlier runs had format version 1, whose lines may have replaced newer ones.
 	HasRaisedFormat bool
+	// CanClearOverlap means that earlier runs have overlapped, and that this one has the only lock. FinishRun then needs hasComparedAll to clear that state.
+	CanClearOverlap bool
 
 	mutex        sync.Mutex
 	pending      map[Section]map[string]directory
@@ -54,6 +56,10 @@ func (r *Repository) StartRun(ctx context.Context, source Source, lock *Lock) (*
 	}
 	if w.HasRaisedFormat = found.Version < formatVersion; err == nil && (!w.wasAlone || w.HasRaisedFormat) {
 		err = r.putBytes(ctx, concurrentRunsKey, nil)
+	} else if err == nil {
+		if w.CanClearOverlap, err = r.hasObject(ctx, concurrentRunsKey); w.CanClearOverlap {
+			w.CanClearOverlap, err = lock.isOnlyLock(ctx, locksPrefix)
+		}
 	}
 	if err == nil && w.HasRaisedFormat {
 		err = r.putDescriptor(ctx)

@@ -74,8 +74,8 @@ func (r *Repository) readJSON(ctx context.Context, objectKey string, value any) 
 	return r.readBytes(ctx, objectKey, func(encoded []byte) error { return json.Unmarshal(encoded, value) })
 }
 
-// ReadSource returns the zero value before the first run. With an error that wraps ErrDamaged it returns the checkpoint's copy if
-// that is intact, whose ClusterID is empty in format version 1.
+// ReadSource returns the zero value before the first run. With an error that wraps ErrDamaged it returns the checkpoint's copy,
+// whose ClusterID is empty in format version 1. If that is damaged too, it returns only the result of InferShardCount.
 func (r *Repository) ReadSource(ctx context.Context) (source Source, err error) {
 	if err = r.readJSON(ctx, sourceKey, &source); IsMissingObject(err) {
 		if isUsed, listErr := r.hasObjectsOfRun(ctx); listErr != nil {
@@ -89,8 +89,12 @@ func (r *Repository) ReadSource(ctx context.Context) (source Source, err error) 
 	}
 	if errors.Is(err, ErrDamaged) {
 		var checkpoint Checkpoint
-		err = cmp.Or(IgnoreDamage(r.readJSON(ctx, checkpointKey, &checkpoint)), err)
+		copyErr := r.readJSON(ctx, checkpointKey, &checkpoint)
 		source = Source{ClusterID: checkpoint.Source.ClusterID, ShardCount: len(checkpoint.Shards)}
+		if errors.Is(copyErr, ErrDamaged) {
+			source.ShardCount, copyErr = r.InferShardCount(ctx, 1)
+		}
+		err = cmp.Or(copyErr, err)
 	}
 	if source.ShardCount > 0 {
 		r.hasSource.Store(true)
