@@ -10,6 +10,6 @@
 
 **Rejected.** A flag set by the replay, which misses existing packs. A comparison of lengths alone, which misses a skipped range in the middle of a pack.
 
-**Tests.** `TestErasureRewritesAPackWithAnIncompleteBatch` fails without the fix. `TestNoPurgedBytesRemainOnceReportedAfterKillsDuringWrites` kills nodes and cuts their power during writes, purges every second envelope, and searches all disks and archives as soon as the status shows no erasure. In the tester's script no byte remains.
+**Tests.** `TestErasureRewritesAPackWithAnIncompleteBatch` fails without the fix. `TestNoPurgedBytesRemainOnceReportedAfterKillsDuringWrites` kills nodes and cuts their power during writes, purges some envelopes, and searches all disks and archives as soon as the status shows no erasure. Its first version passed without the fix: a write to a pack takes no virtual time, so no kill interrupted one, and other purges made each pack due. It now appends the incomplete write itself, and at first purges only those envelopes. In the tester's script no byte remains.
 
 **Cost.** Each pass reads 102 bytes and one index entry per record of the shared packs, within the background budget. Not measured on a large store.

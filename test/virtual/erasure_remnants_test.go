@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -137,13 +138,29 @@ func TestErasureIsReportedOnlyAfterTheUnfinishedBundlesAreGone(t *testing.T) {
 	})
 }
 
-// TestNoPurgedBytesRemainOnceReportedAfterKillsDuringWrites purges every second envelope of each round, so most packs keep live files.
+// appendToLastPack leaves data as the incomplete last write of a stopped node.
+func appendToLastPack(disk vfs.FS, data []byte) error {
+	directory := path.Join(virtualcluster.DataDirectory, "files/log/0")
+	names, err := disk.List(directory)
+	if err != nil {
+		return err
+	}
+	packPath := path.Join(directory, slices.Max(names))
+	content, err := atomicfile.ReadFile(disk, packPath)
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteTo(disk, packPath, append(content, data...), atomicfile.Sync)
+}
+
+// A write to a pack takes no virtual time, so this test adds the incomplete write of each kill itself. Its first
+// round purges only the envelopes of those writes, so that no delete makes their packs due.
 func TestNoPurgedBytesRemainOnceReportedAfterKillsDuringWrites(t *testing.T) {
 	runForEachSeed(t, "1-1", func(t *testing.T, s *scenario.Scenario, seed uint64) {
 		random, api := rand.New(rand.NewPCG(seed, 2)), s.NewUnrecordedClient("a")
 		var purged []*scenario.MarkedEnvelopes
-		for range 3 {
-			var created []*scenario.MarkedEnvelopes
+		for roundIndex := range 2 {
+			var created, interrupted []*scenario.MarkedEnvelopes
 			stopWriting := s.RunInBackground(func(ctx context.Context) {
 				for ctx.Err() == nil {
 					marked, err := scenario.CreateMarkedEnvelopes(t.Context(), api, scenario.MarkedKind(len(created))%scenario.MarkedKindCount)
@@ -156,14 +173,19 @@ func TestNoPurgedBytesRemainOnceReportedAfterKillsDuringWrites(t *testing.T) {
 			var killedNodes []string
 			for range 3 {
 				node := s.File.Nodes[random.IntN(2*3)].Name
-				time.Sleep(time.Duration(random.IntN(500)) * time.Millisecond)
-				s.InjectFaults([]string{"kill ", "power-off "}[random.IntN(2)]+node, "start "+node)
+				time.Sleep(time.Duration(300+random.IntN(500)) * time.Millisecond)
+				s.InjectFaults([]string{"kill ", "power-off "}[random.IntN(2)] + node)
+				marked, err := scenario.CreateMarkedEnvelopes(t.Context(), api, scenario.MarkedImport)
+				require.NoError(t, err)
+				interrupted = append(interrupted, marked)
+				require.NoError(t, s.Virtual.AccessDisks(node, func(disk vfs.FS) error { return appendToLastPack(disk, marked.Markers["document"]) }))
+				s.InjectFaults("start " + node)
 				killedNodes = append(killedNodes, node)
 			}
 			stopWriting()
 			s.WaitForRecovery()
-			for index, marked := range created {
-				if index%2 == 0 {
+			for index, marked := range slices.Concat(interrupted, created) {
+				if index < len(interrupted) || roundIndex > 0 && random.IntN(2) == 0 {
 					require.NoError(t, marked.PurgeEnvelopes(t.Context(), api))
 					purged = append(purged, marked)
 				}
@@ -173,7 +195,7 @@ func TestNoPurgedBytesRemainOnceReportedAfterKillsDuringWrites(t *testing.T) {
 			require.Empty(t, searchCluster(t, s, purged...).Findings, "after kills of %v", killedNodes)
 		}
 	}, func(options *testcluster.Options) {
-		withArchiveAfter(0)(options)
+		withArchiveAfter(time.Minute)(options)
 		options.NodesPerSite, options.ShardCount, options.EraseWithin = 3, 2, erasureDeadline
 	})
 }
