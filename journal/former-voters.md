@@ -58,5 +58,5 @@ The mutations that ignore the anchor also ignore it in the proof. The model has 
 - A power loss and one dead machine need `--confirm-newest-disks`. `trust_anchor_after_reboot` avoids that.
 - Until then lists are incomplete, unknown ids and files answer 503, and cleanup and removals wait. Signing and creates go on.
 - The repeat of a lost create still makes a second envelope (RD1).
-- An anchor of release 0.3 counts as unrefuted until its shard is complete. So a shard that 0.3 has left waiting keeps waiting for its node. One that has already forgotten a voter cannot be recognized.
+- An anchor of an earlier release counts as complete only if the node's stored replica waits for no disk, and otherwise as unrefuted. Calling all of them unrefuted stopped the upgrade of a site with a dead node (`TestUpgradeFinishesOnceADeadNodeIsDecommissioned`). So a shard that 0.3 has left waiting keeps waiting for its node. One that has already forgotten a voter cannot be recognized.
 - A follower records a detachment when it applies the first entry in it. One that is wiped between storing and applying that entry shows none. We have only read this, and it needs the leader's disk lost in the same moment.

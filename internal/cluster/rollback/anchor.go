@@ -63,7 +63,7 @@ func (a *diskAnchor) compareDisk(history *History, counter uint64, shardCount in
 			if isLost {
 				updated.detachNumber, updated.lostDetachNumber = 0, max(updated.detachNumber, updated.lostDetachNumber)
 			}
-			if a.file.MayBeRestored() {
+			if a.file.MayBeRestored() && !history.isOfFirstRelease() {
 				updated.continuity = max(updated.continuity, continuityGap)
 			}
 		})

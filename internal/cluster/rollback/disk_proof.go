@@ -46,6 +46,22 @@ func (a *diskAnchor) recordLostDisk() {
 	}
 }
 
+// AdoptOldRecord is for a shard whose stored state waits for no disk. A record of an earlier release then has no gap that matters.
+func (t *Tracker) AdoptOldRecord(shard ids.Shard) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.anchor.updateShard(shard, func(record *shardRecord) { record.continuity = max(record.continuity, continuityComplete) })
+}
+
+// MarkNodeNew declares that the node has never been a voter, so its missing anchor hides nothing. It has no effect on a node with an anchor or a disk.
+func (t *Tracker) MarkNodeNew() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for shard := ids.Shard(0); t.anchor.isPastUnknown && int(shard) < len(t.anchor.shards); shard++ {
+		t.anchor.updateShard(shard, func(record *shardRecord) { record.continuity = continuityComplete })
+	}
+}
+
 // IsAnchorComplete reports whether CompleteAnchor would change nothing.
 func (t *Tracker) IsAnchorComplete(shard ids.Shard) bool {
 	t.mutex.Lock()

@@ -128,6 +128,9 @@ func (a *admission) requestAdmission(ctx context.Context) error {
 		}
 		return errNotAdmitted
 	case admissionRegister:
+		if hasRunBefore, _ := a.options.Recovery.FindPreviousRun(); findNode(newest.GetInvited(), a.self) != nil && !hasRunBefore {
+			a.options.Recovery.MarkNodeNew()
+		}
 		if err := a.registerOrRecover(ctx, replies); err != nil {
 			a.updateBootstrapRank(ctx, replies)
 			return fmt.Errorf("%w: %w", errNotAdmitted, errors.Join(err, surveyErr))

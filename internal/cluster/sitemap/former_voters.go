@@ -93,13 +93,15 @@ func (input repairInput) recreateShard(id ids.Shard, lost *GroupRecord, generati
 	group := newGroup(generation, input.chooseRecreatedNodes(lost))
 	// A declaration that this site is destroyed has given up all its disks.
 	if !input.peerCoverage.IsDeclaredDestroyed(id) {
-		lost.recordLostVoters(nil).ClosedDetachNumber = input.peerCoverage.GetClosedDetachNumber(id)
+		set := lost.recordLostVoters(nil)
+		set.ClosedDetachNumber = input.peerCoverage.GetClosedDetachNumber(id)
+		set.OutdatedNodes = append(set.OutdatedNodes, convertNodes[uint32](input.replacedOldNodes)...)
 		group.FormerVoters = lost.FormerVoters
 	}
 	return group
 }
 
-// collectPeerCoverage sets peerCoverage for the shards that planRepair will re-create.
+// collectPeerCoverage sets peerCoverage and replacedOldNodes for the shards that planRepair will re-create.
 func (r *repairer) collectPeerCoverage(ctx context.Context, input *repairInput) {
 	var shards []ids.Shard
 	for id, group := range input.current.iterateGroups() {
@@ -109,7 +111,19 @@ func (r *repairer) collectPeerCoverage(ctx context.Context, input *repairInput) 
 	}
 	if len(shards) > 0 {
 		input.peerCoverage = r.options.Recovery.CollectCoverage(ctx, shards)
+		replies, _ := r.surveyNodes(ctx, input.upNodes, 0) // A silent node is asked for its proof later.
+		input.replacedOldNodes = replies.listReplacedOldNodes()
 	}
+}
+
+// listReplacedOldNodes returns the nodes of release 0.3 that have started without an anchor, which they forget at their next start.
+func (s survey) listReplacedOldNodes() (nodes []ids.NodeID) {
+	for node, state := range s.states {
+		if state.IsPastUnknown && !state.GivesDiskProofs {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // recordPreviousBootstrap takes the first map of a site that may have run before. Any two of its nodes may then have been a quorum.
@@ -125,6 +139,7 @@ func (m *Manager) recordPreviousBootstrap(ctx context.Context, record *MapRecord
 		}
 		group.FormerVoters = []*VoterSet{{
 			Nodes: convertNodes[uint32](nodes), QuorumSize: uint32(min(2, len(record.Members))), ClosedDetachNumber: coverage.GetClosedDetachNumber(ids.Shard(id)),
+			OutdatedNodes: convertNodes[uint32](promises.listReplacedOldNodes()),
 		}}
 	}
 }
@@ -223,8 +238,12 @@ func (m *Manager) JudgeFormerVoters(ctx context.Context, id ids.Shard, status mu
 		var unprovenNodes []ids.NodeID
 		for _, node := range convertNodes[ids.NodeID](set.Nodes) {
 			proof := failover.ProofPending
-			if given := replies[node]; index < len(given) {
-				proof = group.adjustProof(set, node, min(failover.DiskProof(given[index]), failover.ProofComplete), status)
+			if given, hasAnswered := replies[node]; hasAnswered {
+				// A node of release 0.3 sends no proof. Its anchor would give this one after the upgrade.
+				if proof = failover.ProofUnrefuted; index < len(given) {
+					proof = min(failover.DiskProof(given[index]), failover.ProofComplete)
+				}
+				proof = group.adjustProof(set, node, proof, status)
 			}
 			if proofs = append(proofs, proof); proof <= failover.ProofDiskLost {
 				unprovenNodes = append(unprovenNodes, node)
@@ -243,6 +262,8 @@ func (m *Manager) JudgeFormerVoters(ctx context.Context, id ids.Shard, status mu
 func (g *GroupRecord) adjustProof(set *VoterSet, node ids.NodeID, proof failover.DiskProof, status multiraft.GroupStatus) failover.DiskProof {
 	index := slices.IndexFunc(status.Current, func(member multiraft.Member) bool { return member.Node == node })
 	switch {
+	case proof == failover.ProofUnrefuted && slices.Contains(set.OutdatedNodes, uint32(node)):
+		return failover.ProofDiskLost
 	case set.Generation != g.Generation || !slices.Contains(g.getNodes(), node):
 		return proof
 	case index < 0:
@@ -280,9 +301,6 @@ func (m *Manager) listDiskProofs(query *ReplicaStatesRequest) (proofs []uint32, 
 	}
 	for _, set := range query.ProofSets {
 		proof := m.options.Recovery.GetDiskProof(ids.Shard(query.ProofShard), set.ClosedDetachNumber)
-		if proof == failover.ProofUnrefuted && slices.Contains(set.OutdatedNodes, uint32(m.self)) {
-			proof = failover.ProofDiskLost
-		}
 		if countCommon(m.options.Recovery.ListIntactQuarantined(multiraft.GroupID(query.ProofShard), set.Generation), convertToMembers(set.Voters)) > 0 {
 			proof = failover.ProofComplete
 		}

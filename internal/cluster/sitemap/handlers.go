@@ -98,6 +98,7 @@ func (m *Manager) handleGetNodeState(ctx context.Context, request *transport.Req
 		HasBootstrapMarker:    m.hasValidBootstrapMarker(),
 		HasQuarantinedRecords: m.options.Recovery.HasQuarantinedRecords(),
 		IsPastUnknown:         m.options.Recovery.IsPastUnknown(),
+		GivesDiskProofs:       true,
 		IsStarting:            !m.isAdmitted.Load(),
 		BootstrapRank:         max(m.bootstrapRank.Load(), initialBootstrapRank),
 	}), nil

@@ -37,6 +37,8 @@ type Recovery interface {
 	GetDiskProof(id ids.Shard, closedDetachNumber uint64) failover.DiskProof
 	IsAnchorComplete(ids.Shard) bool
 	CompleteAnchor(ids.Shard) bool
+	// MarkNodeNew is called before an added node becomes a member. It has then never been a voter.
+	MarkNodeNew()
 	// IsDiskProvenBySite and IsDiskBehind give the verdicts of the disk counters.
 	IsDiskProvenBySite() bool
 	IsDiskBehind() bool

@@ -49,6 +49,7 @@ func (r *fakeRecovery) HasUnmergedData() bool         { return r.hasUnmergedData
 func (r *fakeRecovery) RestartNode(string)            { r.needsRestart.Store(true) }
 
 func (r *fakeRecovery) MarkDiskChecked() {}
+func (r *fakeRecovery) MarkNodeNew()     {}
 
 func (r *fakeRecovery) IsAnchorComplete(ids.Shard) bool { return true }
 func (r *fakeRecovery) CompleteAnchor(ids.Shard) bool   { return true }

@@ -697,7 +697,7 @@ type VoterSet struct {
 	Voters []*ReplicaRecord `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`
 	// The peer site had mirrored every detachment up to this number to its end.
 	ClosedDetachNumber uint64 `protobuf:"varint,6,opt,name=closed_detach_number,json=closedDetachNumber,proto3" json:"closed_detach_number,omitempty"`
-	// The nodes that replicated a state which the peer site or the witness has shown to be old.
+	// The nodes that replicated a state which the peer site or the witness has shown to be old, and the replaced machines of release 0.3.
 	OutdatedNodes []uint32 `protobuf:"varint,7,rep,packed,name=outdated_nodes,json=outdatedNodes,proto3" json:"outdated_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1170,6 +1170,8 @@ type NodeState struct {
 	IsPastUnknown bool `protobuf:"varint,50,opt,name=is_past_unknown,json=isPastUnknown,proto3" json:"is_past_unknown,omitempty"`
 	// The node is not admitted yet.
 	IsStarting bool `protobuf:"varint,51,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	// False for release 0.3.
+	GivesDiskProofs bool `protobuf:"varint,52,opt,name=gives_disk_proofs,json=givesDiskProofs,proto3" json:"gives_disk_proofs,omitempty"`
 	// Of the nodes of an empty site, the one with the lowest rank bootstraps it.
 	BootstrapRank uint64 `protobuf:"varint,60,opt,name=bootstrap_rank,json=bootstrapRank,proto3" json:"bootstrap_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1279,6 +1281,13 @@ func (x *NodeState) GetIsPastUnknown() bool {
 func (x *NodeState) GetIsStarting() bool {
 	if x != nil {
 		return x.IsStarting
+	}
+	return false
+}
+
+func (x *NodeState) GetGivesDiskProofs() bool {
+	if x != nil {
+		return x.GivesDiskProofs
 	}
 	return false
 }
@@ -2000,7 +2009,7 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x03map\x18\x04 \x01(\v2\x1d.serafin.sitemap.v1.MapRecordR\x03map\"`\n" +
 	"\x10NodeStateRequest\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.serafin.sitemap.v1.IdentityR\x06sender\x12\x16\n" +
-	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\xf4\x03\n" +
+	"\x06ballot\x18\x02 \x01(\rR\x06ballot\"\xa0\x04\n" +
 	"\tNodeState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\rR\x0epromisedBallot\x12!\n" +
@@ -2014,7 +2023,8 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x11placement_version\x18( \x01(\x04R\x10placementVersion\x12&\n" +
 	"\x0fis_past_unknown\x182 \x01(\bR\risPastUnknown\x12\x1f\n" +
 	"\vis_starting\x183 \x01(\bR\n" +
-	"isStarting\x12%\n" +
+	"isStarting\x12*\n" +
+	"\x11gives_disk_proofs\x184 \x01(\bR\x0fgivesDiskProofs\x12%\n" +
 	"\x0ebootstrap_rank\x18< \x01(\x04R\rbootstrapRankJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xdf\x01\n" +
 	"\x14ReplicaStatesRequest\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +

@@ -1094,6 +1094,18 @@ func (m *NodeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.GivesDiskProofs {
+		i--
+		if m.GivesDiskProofs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IsStarting {
 		i--
 		if m.IsStarting {
@@ -2334,6 +2346,9 @@ func (m *NodeState) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsStarting {
+		n += 3
+	}
+	if m.GivesDiskProofs {
 		n += 3
 	}
 	if m.BootstrapRank != 0 {
@@ -5558,6 +5573,26 @@ func (m *NodeState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStarting = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivesDiskProofs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GivesDiskProofs = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BootstrapRank", wireType)

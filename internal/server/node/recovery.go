@@ -84,6 +84,8 @@ func (r diskRecovery) IsAnchorComplete(id ids.Shard) bool { return r.evidence.Is
 
 func (r diskRecovery) CompleteAnchor(id ids.Shard) bool { return r.evidence.CompleteAnchor(id) }
 
+func (r diskRecovery) MarkNodeNew() { r.evidence.MarkNodeNew() }
+
 // readDetachNumber includes the logged commands, because a replica without a majority cannot learn which are committed.
 func (r diskRecovery) readDetachNumber(id ids.Shard) uint64 {
 	reader := multiraft.NewReplicaReader(multiraft.NewKeyScanner(r.records), multiraft.GroupID(id))

@@ -47,7 +47,7 @@ func TestDeclarationReachesMembersThatARestoredMapLacks(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	anchorFile := anchor.Open(filepath.Join(t.TempDir(), "anchor"), "a1")
 	t.Cleanup(anchorFile.Close)
-	tracker, err := rollback.Open(rollback.Options{Anchor: anchorFile, Transport: ownTransport, DB: db})
+	tracker, err := rollback.Open(rollback.Options{Anchor: anchorFile, Transport: ownTransport, DB: db, ShardCount: 1})
 	require.NoError(t, err)
 	tracker.SetNodes(members, nil)
 	host := &Host{options: Options{

@@ -57,6 +57,9 @@ func (r *hostedReplica) Restore() {
 	mustSucceed(err)
 	r.replica = replica
 	r.canServe.Store(replica.CanServe())
+	if replica.HasAllOwnSteps() {
+		r.host.options.Recovery.Evidence.AdoptOldRecord(r.shard)
+	}
 }
 
 func (r *hostedReplica) Apply(batch *pebble.Batch, command []byte) {
