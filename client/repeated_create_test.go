@@ -34,6 +34,21 @@ func TestRepeatAtOneURLNamesTheSitesOfEarlierAttempts(t *testing.T) {
 	}
 }
 
+func TestTransportDoesNotReplayACreate(t *testing.T) {
+	balancer := startNode(t, func(index int, writer http.ResponseWriter, request *http.Request) {
+		if index == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		serveReceipt(index, writer, request)
+	})
+	api := newTestClient(t, Options{}, []string{balancer.URL})
+	for range 2 { // The transport replays only on a reused connection.
+		_, err := api.CreateEnvelope(t.Context(), CreateRequest{})
+		require.NoError(t, err)
+	}
+	require.Equal(t, "unknown;true", balancer.getRequests()[2].Header.Get("Serafin-Tried-Site"))
+}
+
 func TestConcurrentCallWithOneKeyReportsTheRunningAttempt(t *testing.T) {
 	received, released := make(chan struct{}), make(chan struct{})
 	a1, b1 := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
@@ -109,4 +124,15 @@ func TestSingleSiteUploadForAnEnvelopeReachesBothSites(t *testing.T) {
 		}
 		require.Len(t, b1.getRequests(), expectedCount, durability)
 	}
+}
+
+func TestTransportReplayOfAnActionHasAnUnknownOutcome(t *testing.T) {
+	a1 := startNode(t, func(index int, writer http.ResponseWriter, request *http.Request) {
+		[]requestHandler{serveReceipt, firstAttempts["lost response"].handle, serveConflict}[index](index, writer, request)
+	})
+	api := newTestClient(t, Options{DisableRetries: true}, []string{a1.URL})
+	_, err := api.ApplyAction(t.Context(), "e1", viewRequest)
+	require.NoError(t, err)
+	_, err = api.ApplyAction(t.Context(), "e1", viewRequest)
+	require.True(t, HasCode(err, CodeInvalidTransition) && hasUnknownOutcome(err), err)
 }

@@ -107,6 +107,13 @@ func (c *call) authorizeLink() error {
 	return nil
 }
 
+// answerLinkPreflight lets a page send the headers that need a CORS preflight. authorizeLink has allowed its origin.
+func (c *call) answerLinkPreflight() error {
+	c.exchange.AddHeader("Access-Control-Allow-Headers", "Range, If-Range, If-None-Match")
+	c.writeHeader(http.StatusNoContent, 0)
+	return nil
+}
+
 func (c *call) getLinkedFile() error {
 	return c.serveFile(ids.Hash(c.link.Hash), c.getLinkHint(*c.link))
 }

@@ -186,6 +186,8 @@ func TestServerMatchesDocument(t *testing.T) {
 	checkAll(400, bulkVoid.withBody(`{"files":[]}`), bulkVoid.withPath("/v1/bulk-sends/0f/void"), bulkVoid.withPath(bulkVoid.path+"&status=sent"))
 	checkAll(413, bulkVoid.withBody(`{`+newMetadataJSON("k", 51)+`}`))
 	checkAll(200, newLink)
+	checkAll(204, testRequest{method: "OPTIONS", path: linkPath})
+	checkAll(401, testRequest{method: "OPTIONS", path: linkPath + "x"})
 	checkAll(400, newLink.withBody("{"))
 	checkAll(404, newLink.withPath("/v1/files/"+unknownHash+"/links"))
 	checkAll(413, newLink.withBody(strings.Repeat(" ", maxJSONLength+1)))
