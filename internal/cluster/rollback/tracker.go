@@ -184,8 +184,9 @@ func (t *Tracker) hasWitnessAnsweredLocked() bool {
 	return witness != nil && witness.answer != nil
 }
 
+// mayBeRestoredLocked is false for a disk of release 0.1, which has no anchor. By migrating it, the operator has stated that it is the newest.
 func (t *Tracker) mayBeRestoredLocked() bool {
-	return !t.history.isChecked() && t.anchor.file.MayBeRestored()
+	return !t.history.isChecked() && !t.history.isOfFirstRelease() && t.anchor.file.MayBeRestored()
 }
 
 // IsConnected reports whether node is this one, or another of its site that has announced a verdict in its current run.
@@ -291,7 +292,7 @@ func (t *Tracker) updateVerdictLocked() (hasChanged bool) {
 	if _, counter := t.disk.GetDiskCounter(); counter == 0 && t.anchor.isDiskAbsent {
 		verdict = Behind
 	}
-	mayLackLastWrites := t.mayBeRestoredLocked() && !t.history.isOfFirstRelease() && !hasFinalCounters(t.history, t.links.iterateObserverReports)
+	mayLackLastWrites := t.mayBeRestoredLocked() && !hasFinalCounters(t.history, t.links.iterateObserverReports)
 	awaitsWitness := t.mayBeRestoredLocked() && !t.hasWitnessAnsweredLocked()
 	if verdict == t.verdict && awaitsWitness == t.awaitsWitness && isProvenBySite == t.isProvenBySite && mayLackLastWrites == t.mayLackLastWrites {
 		return false
