@@ -26,7 +26,7 @@ func TestMigrationOfTheOnlyRunningSiteServesWithoutALossReport(t *testing.T) {
 	f.InjectFaults("stop a", "stop witness")
 	f.migrateAndStart("witness", "a1", "a2", "a3")
 	f.WaitUntil("the witness's disk is confirmed", func() error {
-		_, err := f.runCommand(CONFIRM)
+		_, err := f.runCommand("witness", "confirm-disk", "--confirm-newest-disks")
 		return err
 	})
 	f.signEnvelopes("a", envelopeIDs, signerIDs[1])

@@ -25,7 +25,7 @@ type configurationChange struct {
 //
 // No step lowers the number of failures that the group survives. A voter that does not work is
 // removed before its successor is promoted: with both as voters, the quorum would also require the
-// successor. A voter that works is removed after that promotion.
+// successor. A voter that works is removed after that promotion, and only if a majority of the others works.
 func planConfigurationChange(group *GroupRecord, self multiraft.Member, status multiraft.GroupStatus) configurationChange {
 	members, target, listed := slices.Concat(status.Voters, status.Learners), convertToMembers(group.Replicas), group.getListedMembers()
 	if slices.ContainsFunc(members, func(member multiraft.Member) bool { return member.Incarnation >= group.NextIncarnation }) {
@@ -43,10 +43,11 @@ func planConfigurationChange(group *GroupRecord, self multiraft.Member, status m
 		return member == self || slices.Contains(target, member)
 	})
 	failedIndex := slices.IndexFunc(departing, func(member multiraft.Member) bool { return !slices.Contains(status.Current, member) })
+	currentVoters := slices.DeleteFunc(slices.Clone(status.Voters), func(member multiraft.Member) bool { return !slices.Contains(status.Current, member) })
 	switch {
 	case failedIndex >= 0 && (hasExcessVoter || readyIndex >= 0 && len(status.Voters) == len(target)):
 		return configurationChange{changeRemoveMember, departing[failedIndex]}
-	case hasExcessVoter && len(departing) > 0:
+	case hasExcessVoter && len(departing) > 0 && isMajority(len(currentVoters)-1, len(status.Voters)-1):
 		return configurationChange{changeRemoveMember, departing[0]}
 	case readyIndex >= 0:
 		return configurationChange{changePromoteLearner, status.Learners[readyIndex]}

@@ -39,7 +39,7 @@ func (r *MapRecord) countShardReplicas() map[ids.NodeID]int {
 func changeRaftGroups(record *MapRecord, site placement.Site, upNodes []ids.NodeID, allowsGrowth bool) (hasChanged bool) {
 	mayEvict := len(site.Failed)+len(site.Leaving) > 0
 	return slices.Contains([]bool{
-		shrinkGroups(record, site),
+		shrinkGroups(record, site, upNodes),
 		allowsGrowth && !mayEvict && growGroups(record, site, upNodes),
 		moveRaftReplicas(record, site, upNodes),
 		allowsGrowth && mayEvict && growGroups(record, site, upNodes),
@@ -71,8 +71,8 @@ func growGroups(record *MapRecord, site placement.Site, upNodes []ids.NodeID) (h
 }
 
 // shrinkGroups removes a replica from groups that are larger than the site allows: an evicted one, or else any while all are up.
-// A group that would lose a failure domain by that waits for a move.
-func shrinkGroups(record *MapRecord, site placement.Site) (hasChanged bool) {
+// A running voter stays while another is down, and a group that would lose a failure domain waits for a move.
+func shrinkGroups(record *MapRecord, site placement.Site, upNodes []ids.NodeID) (hasChanged bool) {
 	topology, members, replicaCounts := site.Topology, record.listActiveMembers(), record.countShardReplicas()
 	size := max(topology.ChooseGroupSize(members), placement.SmallGroupSize)
 	siteRackCount, siteHostCount := topology.CountUsableDomains(members)
@@ -84,6 +84,9 @@ func shrinkGroups(record *MapRecord, site placement.Site) (hasChanged bool) {
 		groupRackCount, _ := topology.CountUsableDomains(nodes)
 		index := placement.ChooseSurplusReplica(topology, nodes, func(node ids.NodeID) bool {
 			others := slices.DeleteFunc(slices.Clone(nodes), func(other ids.NodeID) bool { return other == node })
+			if slices.Contains(upNodes, node) && !areAllIn(others, upNodes) {
+				return false
+			}
 			rackCount, hostCount := topology.CountUsableDomains(others)
 			keepsDomains := hostCount >= siteHostCount && rackCount >= min(groupRackCount, siteRackCount)
 			return (site.IsEvicted(node) || areAllIn(nodes, site.Candidates)) && (keepsDomains || slices.Contains(site.HostLossAllowed, node) && countNodesIn(site.Candidates, nodes) == len(site.Candidates))

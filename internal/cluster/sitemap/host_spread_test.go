@@ -142,3 +142,20 @@ func TestFiveReplicasShareAHostOnlyIfTheRacksRequireItAndAreThenCounted(t *testi
 		require.Equal(t, len(racks) >= 5 && capacity < 5, newMap(record).CountTwoHostGroups() > 0)
 	})
 }
+
+func TestDecommissionRemovesNoRunningVoterBesideStoppedOnes(t *testing.T) {
+	record, downNodes := newHostedMap([]int{1, 2, 3, 4, 5, 6, 7}, nil), []ids.NodeID{1, 2}
+	require.NoError(t, record.startDecommission(3, false, downNodes...))
+	for changeGroupsOnce(t, record, downNodes, nil) {
+		for id, group := range record.iterateGroups() {
+			nodes := group.getTargetNodes()
+			require.True(t, isMajority(len(nodes)-countNodesIn(nodes, downNodes), len(nodes)), "group %d is on the nodes %v", id, nodes)
+		}
+	}
+	for roundCount := 0; changeGroupsOnce(t, record, downNodes, downNodes); roundCount++ {
+		require.Less(t, roundCount, 100)
+	}
+	for id, group := range record.iterateGroups() {
+		require.Subset(t, []ids.NodeID{4, 5, 6, 7}, group.getTargetNodes(), "group %d", id)
+	}
+}

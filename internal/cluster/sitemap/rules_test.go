@@ -202,3 +202,11 @@ func TestMapThatArrivesDuringASurveyIsKept(t *testing.T) {
 func newNodeMatcher(expected ids.NodeID) func(ids.NodeID) bool {
 	return func(node ids.NodeID) bool { return node == expected }
 }
+
+func TestWorkingVoterIsNotRemovedIfTheOthersLackAMajority(t *testing.T) {
+	group := newGroup(1, []ids.NodeID{1, 2, 3, 4, 5})
+	voters := group.getListedMembers()
+	group.Replicas, group.Departing = group.Replicas[:4], group.Replicas[4:]
+	require.Empty(t, runConfigurationChanges(group, voters, slices.Concat(voters[:2], voters[4:])))
+	require.Equal(t, []configurationChange{{changeRemoveMember, voters[4]}}, runConfigurationChanges(group, voters, slices.Concat(voters[:3], voters[4:])))
+}

@@ -178,13 +178,14 @@ func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 		l.addFinding(SeverityCritical, "files_lost", fmt.Sprintf("Upload the files again, or run 'serafin site accept-lost-files %s'.", site.Site),
 			"Site %s has found %d files of which neither site has an intact copy.", site.Site, site.FilesLost)
 	}
-	if site.SingleHostGroups > 0 {
+	switch {
+	case site.SingleHostGroups > 0:
 		l.addFinding(SeverityWarning, "shared_host", "The site separates them by itself while all its nodes are up. If it has fewer than three hosts with free space, add one with 'serafin node add'.",
 			"%d shards and file groups at site %s have a write quorum or half of their voters on one host, whose failure can stop them or lose single_site writes.", site.SingleHostGroups, site.Site)
-	} else if site.SingleRackGroups > 0 {
+	case site.SingleRackGroups > 0:
 		l.addFinding(SeverityWarning, "shared_rack", "The site spreads them by itself while all its nodes are up. If it has only two nodes outside its largest rack, add a third with 'serafin node add'.",
 			"%d shards at site %s would stop with one rack.", site.SingleRackGroups, site.Site)
-	} else if site.TwoHostGroups > 0 {
+	case site.TwoHostGroups > 0:
 		l.addFinding(SeverityWarning, "shared_host", "The site spreads them by itself as far as no rack gets three of five replicas. Give two racks a second host with 'serafin node add'.",
 			"%d shards at site %s survive one host or rack, but would stop with two hosts.", site.TwoHostGroups, site.Site)
 	}
