@@ -10,6 +10,9 @@
 
 **Open.** A process that was down or cut off during the removal accepts the certificate until it reaches one that knows. `TestSiteThatMissedRemovalRefusesRemovedNode` shows this, and is expected to fail.
 
+**Revoked tokens.** From cluster version 6, a node that has missed a revocation learns of it in the [freshness round](../freshness-rounds.md) before each request ([GS9](resumed-node-accepts-revoked-token.md)). The command already failed without a majority of each site.
+A whole site that is cut off still accepts the token, because it must accept creates. Calls between processes pass no round, so the removed certificate is unchanged.
+
 **Why no fix is possible within the promises.** Take a cut between the sites, after which only a4 reaches b1. In one run a4 is a member, and in the other site a has removed it during the cut.
 Site b receives the same messages in both, so b1 answers alike. That leaves two designs:
 

@@ -76,7 +76,12 @@ and the time of its first use. The observer echoes the first marker with the hig
 It costs no message, and about 25 bytes per publication and answer. `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` fails without markers.
 `internal/evidence/markers_test.go` also checks that reordering, restarts and an old observer stop no node. If the original sent only a marker that was already in flight at the copy, only the counters can tell.
 
-**What remains.** The node answers until an observer first replies. Until then it has the memory and messages of a node that was never restored, and whose observers are slow or cut.
+**In each request.** From cluster version 6, every [freshness round](../freshness-rounds.md) carries the marker, and each reply has its echo and the counter that the other node has last heard. A node that has served a request
+since the copy therefore completes no further round while most of its site is not restored, and stops. So does one whose later writes were published to a node that answers.
+`TestNodeThatIsRestoredWithItsMemoryCompletesNoFreshnessRound` shows both under a real tracker. No process was restored with its memory.
+
+**What remains.** A restored majority confirms itself. The replicas of a restored minority answer the calls of other nodes, which pass no round at the restored node; a round at the leader would cover them, at a second round trip for every request, and was not tried.
+In both cases the node answers until an observer first replies. Until then it has the memory and messages of a node that was never restored, and whose observers are slow or cut.
 A rule that withholds the answer does so in a link cut without the witness too, which breaks A2 for creates and A10 for steps under a grant. `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers` is expected to fail.
 A wait for the witness with a timeout would only narrow it, since a restored machine has stale connections. That changes finality, and was not tried.
 

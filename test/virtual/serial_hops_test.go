@@ -25,14 +25,14 @@ const (
 )
 
 // assertHopCount sends newAttempt(index) to each node of site in turn, and counts the messages inside the sites for which
-// it waits in series. The upper quartile excludes the first use of a connection, and nodes that are their own leader or replica.
+// it waits in series after the freshness round. The upper quartile excludes the first use of a connection, and nodes that are their own leader or replica.
 func assertHopCount(t *testing.T, s *scenario.Scenario, name, site string, maxHopCount int, newAttempt func(index int) scenario.AttemptFunc) {
 	t.Helper()
 	hopCounts := make([]int, hopSampleCount)
 	for index := range hopCounts {
 		operation := s.SendOnce(site+strconv.Itoa(1+index%hopNodeCount), newAttempt(index))
 		require.True(t, operation.IsSuccess() && operation.Durability != client.SingleSite, "%s", operation)
-		hopCounts[index] = int((operation.End - operation.Start - linkRoundTrip) / hopDelay)
+		hopCounts[index] = int((operation.End-operation.Start-linkRoundTrip)/hopDelay) - 2*freshnessRoundTripCount
 	}
 	slices.Sort(hopCounts)
 	t.Logf("%s at site %s: %v", name, site, hopCounts)

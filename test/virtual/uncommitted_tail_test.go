@@ -24,7 +24,7 @@ func TestMergeRestoresAcknowledgedStepsFromAnUncommittedTail(t *testing.T) {
 		s.WaitForRecovery()
 		s.InjectFaults("snapshot b1", "snapshot b2", "kill a")
 		time.Sleep(4 * time.Second)
-		s.InjectFaults("delay b1 b3 400ms --one-way", "delay b2 b3 400ms --one-way")
+		s.InjectFaults("slow-disk b1 400ms", "slow-disk b2 400ms")
 		var attempts []scenario.AttemptFunc
 		var requests sync.WaitGroup
 		for _, create := range creates {
@@ -33,7 +33,7 @@ func TestMergeRestoresAcknowledgedStepsFromAnUncommittedTail(t *testing.T) {
 			requests.Go(func() { s.SendOnce("b3", attempt) })
 		}
 		time.Sleep(100 * time.Millisecond)
-		s.InjectFaults("kill b3", "heal")
+		s.InjectFaults("kill b3", "resume b1", "resume b2")
 		requests.Wait()
 		var receiptsOnDisk []*history.Operation
 		for _, attempt := range attempts {
@@ -46,6 +46,7 @@ func TestMergeRestoresAcknowledgedStepsFromAnUncommittedTail(t *testing.T) {
 			}))
 		}
 		require.NotEmpty(t, receiptsOnDisk)
+		t.Logf("node b3 has %d of the %d steps", len(receiptsOnDisk), envelopeCount)
 
 		s.InjectFaults("stop b1", "stop b2", "rollback b1", "rollback b2", "start b", "start a")
 		time.Sleep(10 * time.Second)

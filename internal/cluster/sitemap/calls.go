@@ -122,6 +122,9 @@ func (m *Manager) pushMap(node ids.NodeID, payload []byte, done func(error)) {
 // commitMap commits and installs the successor of the cached map. After an error it may still commit,
 // unless another map has taken its version.
 func (m *Manager) commitMap(ctx context.Context, successor *MapRecord) error {
+	if err := m.deliverLostGroups(ctx, successor); err != nil {
+		return err
+	}
 	payload := encodeMessage(successor)
 	var failures []error
 	for reply := range m.callNodes(ctx, successor.MapGroup.getNodes(), methodProposeMap, callTimeout, func(ids.NodeID) []byte { return payload }) {

@@ -9,6 +9,7 @@ import (
 
 	"serafin.example/store/internal/base/commanddeadline"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 var errCommandExpired = problem.Unavailablef(problem.ReasonTimeout, "the request's deadline passed, or its connection closed, before the site map was changed")
@@ -32,7 +33,7 @@ func (m *Manager) changeMode(ctx context.Context, description string, apply func
 	return m.runCommand(ctx, mapChange{description: description, apply: apply, endsPendingFence: true})
 }
 
-// runCommand commits an unchanged map, and then change. A proposal cannot be withdrawn from a Raft log, so without
+// runCommand commits an unchanged map and then change, and delivers the result to a quorum of the site. A proposal cannot be withdrawn from a Raft log, so without
 // a quorum only the unchanged map is left there. After an error without problem.ReasonOutcomeUnknown, change commits no more.
 func (m *Manager) runCommand(ctx context.Context, change mapChange) error {
 	// A refusal needs no quorum.
@@ -45,6 +46,10 @@ func (m *Manager) runCommand(ctx context.Context, change mapChange) error {
 	if isProposed && (errors.Is(err, errProposalWithdrawn) || errors.Is(err, errCommandExpired) || errors.Is(err, errClosed) || err != nil && ctx.Err() != nil) {
 		return problem.Unavailablef(problem.ReasonOutcomeUnknown,
 			"the site map's quorum has not confirmed the request to %s, which can still take effect; repeat or reverse the command until that succeeds", change.description)
+	}
+	// The caller of a fence confirms it by a stricter rule.
+	if current := m.cache.getMap(); err == nil && (!change.endsPendingFence || current.GetSiteMode() != storeapi.ModeFenced) {
+		return m.deliverToQuorum(ctx, current)
 	}
 	return err
 }

@@ -3,6 +3,7 @@
 package coordinator
 
 import (
+	"context"
 	"serafin.example/store/internal/archive/sitearchive"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/liveness"
@@ -44,6 +45,8 @@ type Options struct {
 	Shards       *shardhost.Host
 	Files        *blob.Service
 	Admission    *admission.Controller
+	// ConfirmState is that of freshness.Checker.
+	ConfirmState func(context.Context) error
 	// HasUnmergedReplicas reports whether this node's quarantine may hold steps that the live shards lack.
 	HasUnmergedReplicas func() bool
 	// GetArchiveView does not block.

@@ -43,7 +43,7 @@ func (c *SiteController) serveMapDelivery([]byte) ([]byte, error) {
 }
 
 // checkFenceConfirmed accepts unconfirmed members only if they are a minority that no reporting node reaches.
-// Those are stopped or isolated, and an isolated node refuses requests.
+// They acknowledge no write, because confirmSingleSiteWrite needs the answer of a member that has confirmed.
 func checkFenceConfirmed(members []ids.NodeID, reports []sitemap.DeliveryReport) error {
 	var confirmed, live []ids.NodeID
 	for _, report := range reports {

@@ -161,7 +161,7 @@ func (r *fileRecords) addNodeReferences(ctx context.Context, request *shard.File
 	for _, encoded := range r.options.Transport.CallEach(ctx, r.options.SiteMap.GetMap().GetNodes(), r.options.Liveness.IsUp, methodFindNodeReferences, payload) {
 		if reply := new(NodeReferences); reply.UnmarshalVT(encoded) == nil {
 			replies = append(replies, reply)
-			terms.AddReports(reply.Terms)
+			terms.AddReports(slices.DeleteFunc(reply.Terms, r.options.SiteMap.GetMap().IsGroupReplaced))
 		}
 	}
 	hasAnswered = make(map[ids.Shard]bool, r.options.ShardCount)

@@ -44,7 +44,7 @@ func (c *shardClient) submitOperations(ctx context.Context, id ids.Shard, operat
 		return nil, problem.MarkNotApplied(err)
 	}
 	results := make([]*shard.Result, len(operations))
-	deadline := time.Now().Add(shardhost.OperationTimeout)
+	deadline, minGeneration := time.Now().Add(shardhost.OperationTimeout), c.options.SiteMap.GetMap().GetMinGeneration(id)
 	for pending := operations; ; {
 		attempt, isLate, err := c.callLeader(ctx, id, pending, time.Until(deadline))
 		if err != nil {
@@ -64,6 +64,11 @@ func (c *shardClient) submitOperations(ctx context.Context, id ids.Shard, operat
 			next++
 		}
 		if pending = repeated; len(pending) == 0 {
+			if slices.ContainsFunc(results, hasSingleSiteReceipt) || operations[0].Kind == shard.OperationKind_OPERATION_KIND_RECORD_UPLOAD && results[0].Problem == nil {
+				if err := c.confirmSingleSiteWrite(ctx, id, minGeneration); err != nil {
+					return nil, err
+				}
+			}
 			return results, nil
 		}
 		if isLate {

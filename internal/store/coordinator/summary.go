@@ -114,7 +114,7 @@ func (a *StatusAggregator) CheckReadiness() error {
 		return err
 	}
 	if a.isMostOfSiteDown() {
-		return problem.Unavailablef(problem.ReasonNoQuorum, "most nodes of site %s are down or not admitted", a.site)
+		return problem.Unavailablef(problem.ReasonNoQuorum, "half or more of the nodes of site %s are down or not admitted", a.site)
 	}
 	if !a.rejoin.isComplete(a.hasRejoined) {
 		return problem.Unavailablef(problem.ReasonStarting, "site %s is learning which envelopes site %s has taken over", a.site, a.site.GetPeer())
@@ -122,16 +122,14 @@ func (a *StatusAggregator) CheckReadiness() error {
 	return nil
 }
 
-// isMostOfSiteDown differs from liveness.Monitor.IsIsolated in counting the nodes that answer but are not admitted.
+// isMostOfSiteDown differs from liveness.Monitor.IsIsolated in counting the nodes that answer but are not admitted,
+// and in applying to a half of the site that is no quorum.
 func (a *StatusAggregator) isMostOfSiteDown() bool {
 	const minDownTime = 2 * time.Second
-	nodes, downCount := a.options.SiteMap.GetMap().GetNodes(), 0
-	for _, node := range nodes {
-		if !a.options.Liveness.IsUp(node) && !a.options.Liveness.HasFailedWithin(node, minDownTime) {
-			downCount++
-		}
-	}
-	return 2*downCount > len(nodes)
+	siteMap := a.options.SiteMap.GetMap()
+	return !siteMap.IsQuorum(slices.DeleteFunc(slices.Clone(siteMap.GetNodes()), func(node ids.NodeID) bool {
+		return !a.options.Liveness.IsUp(node) && !a.options.Liveness.HasFailedWithin(node, minDownTime)
+	}))
 }
 
 // collectStatusSummary is collectSiteSummary with the coverage of the file groups.

@@ -39,7 +39,7 @@ func (h *Host) handleRelay(request *transport.Request) {
 		return
 	}
 	timeout := time.Duration(binary.BigEndian.Uint32(request.Payload)) * time.Millisecond
-	routed := &routedCall{site: h.options.Replica.Site, shard: id, call: call, deadline: time.Now().Add(timeout), isRelayed: true}
+	routed := &routedCall{site: h.options.Replica.Site, shard: id, call: call, group: takeGroupCondition(call), deadline: time.Now().Add(timeout), isRelayed: true}
 	routed.isFromPeer = request.From.GetSite() != routed.site
 	routed.done = func(reply *shard.Reply, err error) {
 		// A response without a reply tells the caller that the call had no effect.

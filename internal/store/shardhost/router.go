@@ -51,6 +51,7 @@ type routedCall struct {
 	site     ids.Site
 	shard    ids.Shard
 	call     *shard.Call
+	group    groupCondition
 	deadline time.Time
 	done     func(*shard.Reply, error)
 	// isRelayed marks a call that this node makes for another node, which is not relayed again.
@@ -76,6 +77,9 @@ func newRouter(host *Host) *router {
 
 func (r *router) startCall(site ids.Site, id ids.Shard, call *shard.Call, timeout time.Duration, done func(*shard.Reply, error)) {
 	routed := &routedCall{site: site, shard: id, call: call, deadline: time.Now().Add(timeout), done: done}
+	if site == r.self.GetSite() {
+		routed.group = r.host.getGroupCondition(id)
+	}
 	r.sendCall(routed, r.chooseNode(site, id, 0))
 }
 
@@ -158,13 +162,15 @@ func (r *router) sendCall(routed *routedCall, target ids.NodeID) {
 	}
 	if target == r.self {
 		r.trackCall(routed)
-		r.host.serveCall(routed.shard, routed.call, routed.isFromPeer, func(result response) { r.handleResponse(routed, result, nil) })
+		r.host.serveCall(routed.shard, routed.call, routed.group, routed.isFromPeer, func(result response) { r.handleResponse(routed, result, nil) })
 		return
 	}
 	if routed.encoded == nil {
-		routed.encoded = binary.BigEndian.AppendUint32(make([]byte, 0, 4+routed.call.SizeVT()), uint32(routed.shard))
+		// The call may be shared, so the condition is a second message, which a decoder merges with it.
+		condition := routed.group.encodeAsCall()
+		routed.encoded = append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(condition)+routed.call.SizeVT()), uint32(routed.shard)), condition...)
 		routed.encoded = routed.encoded[:cap(routed.encoded)]
-		if _, err := routed.call.MarshalToSizedBufferVT(routed.encoded[4:]); err != nil {
+		if _, err := routed.call.MarshalToSizedBufferVT(routed.encoded[4+len(condition):]); err != nil {
 			routed.done(nil, fmt.Errorf("%w: %w", transport.ErrNotSent, err))
 			return
 		}

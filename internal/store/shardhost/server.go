@@ -81,7 +81,7 @@ func (h *Host) serveRequest(request *transport.Request, isFromPeer bool) {
 	if request.From.GetSite() != h.options.Replica.Site && call.Report != nil {
 		h.router.recordPeerLeader(id, request.From)
 	}
-	h.serveCall(id, call, isFromPeer, func(result response) { sendResponse(request, result) })
+	h.serveCall(id, call, takeGroupCondition(call), isFromPeer, func(result response) { sendResponse(request, result) })
 }
 
 func isWrite(operation *shard.Operation) bool {
@@ -101,7 +101,7 @@ func (h *Host) WaitForOpenWrites(ctx context.Context) error {
 }
 
 // serveCall calls respond at most once, from any goroutine.
-func (h *Host) serveCall(id ids.Shard, call *shard.Call, isFromPeer bool, respond func(response)) {
+func (h *Host) serveCall(id ids.Shard, call *shard.Call, condition groupCondition, isFromPeer bool, respond func(response)) {
 	if isFromPeer {
 		// The transport's fence does not see a relayed call.
 		if h.options.Transport.IsIsolated() {
@@ -122,6 +122,10 @@ func (h *Host) serveCall(id ids.Shard, call *shard.Call, isFromPeer bool, respon
 		}
 	}
 	hosted := h.findReplica(id)
+	if hosted != nil && !h.meetsGroupCondition(hosted, condition) {
+		respond(response{})
+		return
+	}
 	isQueued := hosted != nil && hosted.group.Do(func() {
 		if hosted.replica.IsLeader() {
 			hosted.replica.HandleCall(call, isFromPeer, func(reply *shard.Reply) {

@@ -95,7 +95,7 @@ func (h *Host) surveySite(ctx context.Context, calls []*SurveyEntry) (confirmed 
 	var unconfirmed []*SurveyEntry
 	terms := multiraft.TermSet{}
 	h.callSurveyedNodes(ctx, methodSurveyNode, requests, surveyNodeTimeout, func(reply *SurveyMessage) bool {
-		terms.AddReports(reply.Terms)
+		terms.AddReports(slices.DeleteFunc(reply.Terms, siteMap.IsGroupReplaced))
 		unconfirmed = slices.DeleteFunc(append(unconfirmed, reply.Entries...), func(entry *SurveyEntry) bool {
 			isConfirmed := terms.ConfirmsClaim(entry.Claim)
 			if isConfirmed {

@@ -101,7 +101,7 @@ func (s *Service) JoinTenantPolicy(ctx context.Context, tenant ids.Tenant, polic
 		policy = custody.Join(policy, result.Custody)
 	}
 	if err == nil && policy.QuotaRevision > 0 {
-		s.notifyNodes(ctx, tenant, policy.QuotaRevision)
+		err = s.notifyNodes(ctx, tenant, policy.QuotaRevision)
 	}
 	return policy, err
 }

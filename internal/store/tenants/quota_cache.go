@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/internal/net/transport"
 )
@@ -25,8 +26,12 @@ const (
 	policyRefreshInterval = 20 * time.Second
 	// maxRefreshWait is how long after the start of a refresh a request may wait for it.
 	maxRefreshWait = 100 * time.Millisecond
-	refreshTimeout = 5 * time.Second
-	noticeTimeout  = 250 * time.Millisecond
+	// maxNewQuotaWait replaces it for the first refresh after a notice, when the status is known to be obsolete.
+	maxNewQuotaWait = time.Second
+	refreshTimeout  = 5 * time.Second
+	// The timeout of a notice doubles from noticeTimeout to maxNoticeTimeout.
+	noticeTimeout    = 250 * time.Millisecond
+	maxNoticeTimeout = time.Second
 )
 
 // quotaRequest is the payload of methodGetQuotaStatus, and without Uploads that of methodNotifyQuota.
@@ -102,7 +107,9 @@ func (s *Service) refreshIfDue(tenant ids.Tenant, cached *cachedQuota, now time.
 	if age < interval || s.options.CheckServing() != nil {
 		return
 	}
-	if cached.refreshTime.IsZero() || cached.mayHaveQuota() && age >= 2*interval {
+	if cached.refreshTime.IsZero() && cached.status.QuotaRevision < cached.minRevision {
+		cached.waitDeadline = now.Add(maxNewQuotaWait)
+	} else if cached.refreshTime.IsZero() || cached.mayHaveQuota() && age >= 2*interval {
 		cached.waitDeadline = now.Add(maxRefreshWait)
 	}
 	request, refreshed := quotaRequest{tenant, cached.minRevision, slices.Collect(maps.Values(cached.unreportedUploads))}, make(chan struct{})
@@ -178,12 +185,27 @@ func (s *Service) removeUpload(tenant ids.Tenant, hash ids.Hash) {
 	delete(cached.unreportedUploads, hash)
 }
 
-// notifyNodes makes the live nodes of both sites apply a new quota from their next request on.
-func (s *Service) notifyNodes(ctx context.Context, tenant ids.Tenant, quotaRevision int64) {
-	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
-	defer cancel()
+// notifyNodes returns nil once a majority of each site has the notice of a new quota. The other nodes get it in their next freshness round.
+func (s *Service) notifyNodes(ctx context.Context, tenant ids.Tenant, quotaRevision int64) error {
 	payload, _ := json.Marshal(quotaRequest{Tenant: tenant, MinRevision: quotaRevision}) // Integers always encode.
-	s.options.Transport.CallEach(ctx, slices.Concat(s.options.GetSiteNodes(), s.options.GetPeerNodes()), s.options.IsUp, methodNotifyQuota, payload)
+	siteNodes, peerNodes := s.options.GetSiteNodes(), s.options.GetPeerNodes()
+	unconfirmed := slices.Concat(siteNodes, peerNodes)
+	hasMajority := func(nodes []ids.NodeID) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(nodes), func(node ids.NodeID) bool { return slices.Contains(unconfirmed, node) })) > len(nodes)
+	}
+	for timeout := noticeTimeout; timeout <= maxNoticeTimeout; timeout *= 2 {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		replies := s.options.Transport.CallEach(attemptContext, unconfirmed, s.options.IsUp, methodNotifyQuota, payload)
+		cancel()
+		unconfirmed = slices.DeleteFunc(unconfirmed, func(node ids.NodeID) bool {
+			_, hasReplied := replies[node]
+			return hasReplied
+		})
+		if hasMajority(siteNodes) && hasMajority(peerNodes) {
+			return nil
+		}
+	}
+	return problem.Unavailablef(problem.ReasonOutcomeUnknown, "the policy is stored, but nodes %v may still apply the previous quota, so repeat the command", unconfirmed)
 }
 
 func (s *Service) handleQuotaNotice(call *transport.Request) {
@@ -192,11 +214,6 @@ func (s *Service) handleQuotaNotice(call *transport.Request) {
 		call.Fail(err)
 		return
 	}
-	cached := loadOrCreate[cachedQuota](&s.cachedQuotas, notice.Tenant)
-	cached.mutex.Lock()
-	if notice.MinRevision > cached.minRevision {
-		cached.minRevision, cached.refreshTime = notice.MinRevision, time.Time{}
-	}
-	cached.mutex.Unlock()
+	s.applyQuotaNotice(notice.Tenant, notice.MinRevision)
 	call.Reply()
 }

@@ -51,11 +51,13 @@ type Service struct {
 	// cachedQuotas and meters map an ids.Tenant to a *cachedQuota and a *meter.
 	cachedQuotas, meters sync.Map
 	measurements         singleflight.Group
+	noticedRevisions     quotaRevisions
 }
 
 // NewService returns a service whose background work ends with lifetime.
 func NewService(lifetime context.Context, options Options) *Service {
-	s := &Service{lifetime: lifetime, options: options}
+	s := &Service{lifetime: lifetime, options: options, noticedRevisions: quotaRevisions{revisions: map[ids.Tenant]int64{}}}
+	options.Transport.Handle(methodMergeQuotaRevisions, transport.ScopeSite, s.handleQuotaRevisions)
 	options.Transport.Handle(methodGetQuotaStatus, transport.ScopeSite, s.handleQuotaRequest)
 	options.Transport.Handle(methodNotifyQuota, transport.ScopeCluster, s.handleQuotaNotice)
 	return s
