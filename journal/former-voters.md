@@ -57,6 +57,7 @@ The mutations that ignore the anchor also ignore it in the proof. The model has 
 - A quorum of machines that is lost, replaced, restored whole, or rebooted on empty disks needs `--confirm-data-loss`, even if the site was in sync. Nothing can show that it was. That also holds if unmounted disks return after such a reboot and a rebuild.
 - A power loss and one dead machine need `--confirm-newest-disks`. `trust_anchor_after_reboot` avoids that.
 - Until then lists are incomplete, unknown ids and files answer 503, and cleanup and removals wait. Signing and creates go on.
+- If the other site is silent when a group is re-created, its closed detach number is unknown. A wiped disk that has ever run alone then counts as lost.
 - The repeat of a lost create still makes a second envelope (RD1).
 - An anchor of an earlier release counts as complete only if the node's stored replica waits for no disk, and otherwise as unrefuted. Calling all of them unrefuted stopped the upgrade of a site with a dead node (`TestUpgradeFinishesOnceADeadNodeIsDecommissioned`). So a shard that 0.3 has left waiting keeps waiting for its node. One that has already forgotten a voter cannot be recognized.
 - A follower records a detachment when it applies the first entry in it. One that is wiped between storing and applying that entry shows none. We have only read this, and it needs the leader's disk lost in the same moment.

@@ -12,7 +12,7 @@ import (
 
 func (f *siteFlags) newAcknowledgeLossCommand() *cobra.Command {
 	command := newSiteSubcommand("acknowledge-loss", "Clear a site's report of lost steps")
-	isLossConfirmed := command.Flags().Bool("confirm-data-loss", false, "also delete the site's damaged replicas, whose unreadable parts may be the last copy of steps")
+	isLossConfirmed := command.Flags().Bool("confirm-data-loss", false, "also delete the site's quarantined replicas that are damaged or await files; they may be the last copy of steps")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		site, path := arguments[0], adminapi.AcknowledgeLossPath
 		if *isLossConfirmed {

@@ -47,7 +47,7 @@ func TestPowerOffMakesLoneSiteWaitForTheOperator(t *testing.T) {
 	s.ViewEnvelope("a", id)
 	s.InjectFaults("power-off a", "start a")
 	s.WaitUntil("the status advises `serafin site recover a`", func() error {
-		if !s.Recorder.IsRecoveryAdvised(t.Context(), "a") {
+		if !s.Recorder.IsDiskConfirmationAdvised(t.Context(), "a") {
 			return errors.New("it has no such finding")
 		}
 		return nil

@@ -32,10 +32,13 @@ func TestRecoveryEndsHaltsOfThePreviousRelease(t *testing.T) {
 			require.NoError(t, response.Body.Close())
 			require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 
+			// Without anchor files, nothing shows that the lost disks of site a had accepted no envelope in isolation.
+			confirmLoss := []string{"site", "recover", "a", "--confirm-data-loss"}
 			for range 2 {
-				f.requireCommand("site", "recover", recoveredSite)
+				f.requireCommand(map[string][]string{"a": confirmLoss, "b": {"site", "recover", "b"}}[recoveredSite]...)
 			}
 			f.signEnvelopes("b", envelopeIDs, signerIDs[1])
+			f.requireCommand(confirmLoss...)
 			f.requireRecovery()
 			f.requireTakeover("a", "b")
 		})

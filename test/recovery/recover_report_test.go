@@ -26,6 +26,7 @@ func TestRecoveryOfAFencedSiteAsksForAResume(t *testing.T) {
 		return err
 	})
 	f.requireCommand("site", "resume", "a")
+	f.requireRefusedCommand("--confirm-data-loss", "site", "recover", "a")
 	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
 	f.signEnvelopes("a", envelopeIDs, signerIDs...)
 	f.requireServed("a", "b")

@@ -72,7 +72,7 @@ func TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice(t *testing.T) {
 	f.waitForStatusText("`serafin site recover a --confirm-newest-disks`")
 	f.requireRefusedCommand("--confirm-newest-disks", "site", "recover", "a")
 	f.probeEnvelopes(time.Second, envelopeIDs, "a", "b")
-	f.requireCommand("site", "recover", "a", "--confirm-data-loss")
+	f.requireCommand("site", "recover", "a", "--confirm-newest-disks")
 	f.waitForStatusText("steps_lost")
 	f.WaitUntilHealthy()
 }

@@ -90,7 +90,7 @@ func TestRestoredSiteWithoutAWitnessGrantDoubtsUnknownEnvelopes(t *testing.T) {
 			require.False(t, page.IsComplete, "the list of site %s", site)
 		}
 		s.WaitUntil("the status advises the recovery of site a", func() error {
-			if !s.Recorder.IsRecoveryAdvised(t.Context(), "a") {
+			if !s.Recorder.IsDiskConfirmationAdvised(t.Context(), "a") {
 				return errors.New("no finding names `serafin site recover`")
 			}
 			return nil

@@ -136,7 +136,7 @@ func TestRestoredMachinesRepeatNoStepAtEitherSite(t *testing.T) {
 		viewEnvelopes(s, "b", createOpenEnvelopes(s, "a"))
 		s.RequireUnavailable("a", doubtedIDs...)
 		s.RequireUnavailable("b", doubtedIDs...)
-		require.True(t, s.Recorder.IsRecoveryAdvised(t.Context(), "a"))
+		require.True(t, s.Recorder.IsDiskConfirmationAdvised(t.Context(), "a"))
 		requireRightAnswers(t, s)
 	}, useFourShards)
 }

@@ -86,7 +86,7 @@ func TestRestoredSiteWithAGrantAndNoHomesDoubtsUnknownEnvelopes(t *testing.T) {
 			page, err := s.NewSiteClient("a").ListEnvelopes(t.Context(), client.ListQuery{})
 			require.NoError(t, err)
 			require.False(t, page.IsComplete)
-			if len(page.Envelopes) == 0 || !s.Recorder.IsRecoveryAdvised(t.Context(), "a") {
+			if len(page.Envelopes) == 0 || !s.Recorder.IsDiskConfirmationAdvised(t.Context(), "a") {
 				return fmt.Errorf("the list has %d envelopes", len(page.Envelopes))
 			}
 			return nil

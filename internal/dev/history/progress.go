@@ -120,3 +120,8 @@ func (r *Recorder) addFindings(ctx context.Context, err error) error {
 	}
 	return err
 }
+
+// IsDiskConfirmationAdvised is IsRecoveryAdvised for the command with --confirm-newest-disks.
+func (r *Recorder) IsDiskConfirmationAdvised(ctx context.Context, site string) bool {
+	return strings.Contains(r.FindDoubt(ctx, site), "`serafin site recover "+site+" --confirm-newest-disks`")
+}

@@ -97,9 +97,11 @@ func (e CoverageEvidence) DecideLevel(site ids.Site, shard ids.Shard, detachNumb
 	return CombineMirrors(site, e.Mirrors[shard], e.Grants[shard], detachNumber)
 }
 
-// IsDeclaredDestroyed reports whether a replica at the peer site has recorded that this site's group of shard is destroyed.
+// IsDeclaredDestroyed reports whether the peer site has recorded that this site's group of shard is destroyed. It ignores a replica
+// that lags behind a later seeding, which raises Closed.
 func (e CoverageEvidence) IsDeclaredDestroyed(shard ids.Shard) bool {
-	return slices.ContainsFunc(e.Mirrors[shard], func(mirror Mirror) bool { return mirror.IsDeclaredDestroyed })
+	closed := e.GetClosedDetachNumber(shard)
+	return slices.ContainsFunc(e.Mirrors[shard], func(mirror Mirror) bool { return mirror.IsDeclaredDestroyed && mirror.Closed == closed })
 }
 
 // GetClosedDetachNumber returns the highest Mirror.Closed of shard, or 0 if no replica has answered.

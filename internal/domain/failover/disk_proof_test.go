@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/base/ids"
 )
 
 func TestRequiredConfirmationCoversEveryQuorum(t *testing.T) {
@@ -24,4 +26,11 @@ func TestRequiredConfirmationCoversEveryQuorum(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, DecideRequiredConfirmation(test.proofs, test.quorumSize), name)
 	}
+}
+
+func TestLaggingReplicaShowsNoDeclaration(t *testing.T) {
+	declared, seeded := Mirror{Closed: 1 << 40, IsDeclaredDestroyed: true}, Mirror{Closed: 2 << 40}
+	evidence := CoverageEvidence{Mirrors: map[ids.Shard][]Mirror{0: {{}, declared}, 1: {declared, seeded}}}
+	require.True(t, evidence.IsDeclaredDestroyed(0))
+	require.False(t, evidence.IsDeclaredDestroyed(1))
 }

@@ -116,7 +116,7 @@ func (c *confirmer) describeOwnDoubt() string {
 	// The peer has not seen the steps under an open grant, so its return would not end the wait.
 	needsOperator := findings.Grant == crosssite.GrantOpen && protocol.MayLackLastSteps(findings) && findings.Voters.CanRecoverWithoutPeer()
 	site := c.leader.machine.options.Site
-	confirmDisks, confirmLoss := failover.ConfirmsNewestDisks.FormatCommand(site), failover.ConfirmsDataLoss.FormatCommand(site)
+	confirmDisks, confirmLoss := findings.GetDiskConfirmation().FormatCommand(site), failover.ConfirmsDataLoss.FormatCommand(site)
 	switch recovery := protocol.Recovery; {
 	case protocol.IsUnconfirmed() && findings.MayLackBacklog:
 		return "has restarted on disks that lack steps which it accepted alone, and waits for the newest disks or " + confirmLoss
@@ -155,7 +155,7 @@ func (c *confirmer) describeOwnDoubt() string {
 // describeAlternativeToPeer names the next step toward a confirmation without the peer site.
 func (c *confirmer) describeAlternativeToPeer() string {
 	findings, declaration := c.rounds.findings, fmt.Sprintf("`serafin site declare-destroyed %s`", c.leader.machine.getPeerSite())
-	command := failover.ConfirmsNewestDisks.FormatCommand(c.leader.machine.options.Site)
+	command := c.rounds.findings.GetDiskConfirmation().FormatCommand(c.leader.machine.options.Site)
 	switch {
 	case 2*findings.Voters.Behind > findings.Voters.Total || findings.Grant == crosssite.GrantForgotten:
 		return declaration
@@ -174,7 +174,7 @@ func (c *confirmer) describeAlternativeToPeer() string {
 
 // describeProofOfLastSteps names what ends the wait for crosssite.State.MayLackLastSteps.
 func (c *confirmer) describeProofOfLastSteps() string {
-	command := failover.ConfirmsNewestDisks.FormatCommand(c.leader.machine.options.Site)
+	command := c.rounds.findings.GetDiskConfirmation().FormatCommand(c.leader.machine.options.Site)
 	if c.rounds.findings.Grant == crosssite.GrantUnknown && c.leader.protocol.IsUnconfirmed() {
 		return "the witness or " + command
 	}

@@ -37,6 +37,8 @@ type GroupInspection struct {
 	DownNodes []ids.NodeID
 	// LostDetachNumber is the highest result of Replica.GetBacklogDetachNumber on a disk that its node no longer has.
 	LostDetachNumber uint64
+	// IsPastUnknown means that the leader's node has lost its anchor file too, and that a site map of release 0.3 has recorded no former voters.
+	IsPastUnknown bool
 	// VoterWait covers the voters of earlier groups and configurations, and the present ones if Replica.AwaitsVoters.
 	VoterWait failover.VoterWait
 	// FollowsDeclaration means that the group is the first since this site was declared destroyed, which gave up all earlier

@@ -39,8 +39,8 @@ func (s *Service) checkNoSourceIsDamaged(ctx context.Context) error {
 		return nil
 	}
 	return problem.Errorf(problem.InvalidTransition,
-		"this would delete the damaged replicas on the nodes %v, whose unreadable parts may be the last copy of acknowledged steps. "+
-			"Repair those disks, or copy their quarantine directories; then add --confirm-data-loss (confirm_data_loss=true)", slices.Compact(slices.Sorted(slices.Values(nodes))))
+		"this would delete the replicas on the nodes %v that are damaged or await files, which may be the last copy of acknowledged steps. "+
+			"Repair those disks, upload the files, or copy their quarantine directories; then add --confirm-data-loss (confirm_data_loss=true)", slices.Compact(slices.Sorted(slices.Values(nodes))))
 }
 
 // AcknowledgeLoss clears the loss reports of all shards. With isLossConfirmed it releases the damaged replicas, and otherwise

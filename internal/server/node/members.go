@@ -17,7 +17,8 @@ func (n *node) getMembershipRoutes() []api.Route {
 
 // HasUnmergedData is true until the node is up, because r.files may not exist before.
 func (r diskRecovery) HasUnmergedData() bool {
-	return !r.liveness.IsUp(r.process.Self) || r.merge.GetInventory().UnmergedCount > 0 || r.files.Coverage.HasUncopiedMisplacedFiles() ||
+	inventory := r.merge.GetInventory()
+	return !r.liveness.IsUp(r.process.Self) || inventory.UnmergedCount+inventory.AwaitingFilesCount > 0 || r.files.Coverage.HasUncopiedMisplacedFiles() ||
 		r.siteMap.GetMap().IsDecommissioning(r.process.Self) && !r.files.Repairer.CheckMisplacedFiles()
 }
 

@@ -172,8 +172,11 @@ func (r *hostedReplica) inspectGroup(ctx context.Context, awaitsVoters bool) (sh
 	if index := slices.IndexFunc(downNodes, func(node ids.NodeID) bool { return slices.Contains(voterWait.ProvenNodes, node) }); index >= 0 {
 		err = fmt.Errorf("node %s has failed between the queries for its proof and for its quarantine", downNodes[index])
 	}
+	hasPreviousRun, _ := recovery.Evidence.FindPreviousRun()
+	hasFormerVoters := len(voterWait.Nodes)+len(voterWait.ProvenNodes) > 0
 	return shard.GroupInspection{
-		Voters: voters, Sources: summary, DownNodes: downNodes,
+		IsPastUnknown: !hasFormerVoters && hasPreviousRun && recovery.Evidence.IsPastUnknown(),
+		Voters:        voters, Sources: summary, DownNodes: downNodes,
 		LostDetachNumber: recovery.Evidence.GetLostDetachNumber(r.shard), VoterWait: voterWait,
 		FollowsDeclaration: status.RestartEpoch == 0 && r.host.options.GetMap().FollowsDeclaration(r.shard, r.group.GetGeneration()),
 	}, err
