@@ -30,7 +30,8 @@ type fakeSites struct {
 }
 
 func startFakeSites(t *testing.T, statuses ...client.SiteStatus) *fakeSites {
-	t.Setenv(clusterclient.OperatorTokenVariable, "")
+	t.Setenv(clusterclient.OperatorTokenVariable, "") // Restores the variable after the test.
+	require.NoError(t, os.Unsetenv(clusterclient.OperatorTokenVariable))
 	sites := &fakeSites{clusterPath: filepath.Join(t.TempDir(), clusterfile.Name), urls: map[string]string{}, statuses: statuses}
 	cluster := clusterfile.File{OperatorToken: "operator"}
 	for _, site := range []string{"a", "b"} {
