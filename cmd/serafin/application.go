@@ -34,16 +34,19 @@ func setPrinterRun(command *cobra.Command, run func(context.Context, *cli.Printe
 	isJSON := command.Flags().Bool("json", false, "print JSON, one object per line")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		printer := cli.NewPrinter(command.OutOrStdout(), command.ErrOrStderr(), *isJSON)
-		// A closed pipe or terminal must end the command with an error, so that it cleans up and names an unknown outcome.
-		signal.Ignore(syscall.SIGPIPE)
-		ctx := command.Context()
-		if !signal.Ignored(syscall.SIGHUP) { // nohup ignores it.
-			var stopSignals context.CancelFunc
-			ctx, stopSignals = signal.NotifyContext(ctx, syscall.SIGHUP)
-			defer stopSignals()
-		}
+		ctx, stopSignals := handleClosedOutput(command.Context())
+		defer stopSignals()
 		return printer.Finish(run(ctx, printer, arguments))
 	}
+}
+
+// handleClosedOutput makes a closed pipe or terminal end a command with an error, so that it cleans up and names an unknown outcome.
+func handleClosedOutput(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Ignore(syscall.SIGPIPE)
+	if signal.Ignored(syscall.SIGHUP) { // nohup ignores it.
+		return context.WithCancel(ctx)
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
 // setSessionRun is setPrinterRun for a command that also takes the connection flags of a tenant.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,8 +18,9 @@ import (
 )
 
 const (
-	defaultBackupConcurrency = 32
-	maxBackupConcurrency     = 256
+	defaultBackupConcurrency  = 32
+	maxBackupConcurrency      = 256
+	defaultBackupRetryTimeout = 30 * time.Second
 	// The live heap is small, so with the default the collector would run every few envelopes. backupHeapLimitPerSlot bounds the cost with large ones.
 	backupGCPercent                            = 400
 	minBackupHeapLimit, backupHeapLimitPerSlot = 256 << 20, 12 << 20
@@ -51,7 +54,7 @@ type backupFlags struct {
 }
 
 func addBackupFlags(command *cobra.Command) *backupFlags {
-	f := &backupFlags{command: command, location: addRepositoryFlags(command)}
+	f := &backupFlags{command: command, location: addRepositoryFlags(command), retryTimeout: defaultBackupRetryTimeout}
 	command.Flags().IntVar(&f.concurrency, "concurrency", defaultBackupConcurrency, "envelopes that are read from or written to the repository at a time")
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 	return f
@@ -76,10 +79,13 @@ func (f *backupFlags) setRun(run func(context.Context, backup.Session) error) {
 			debug.SetGCPercent(backupGCPercent)
 			debug.SetMemoryLimit(minBackupHeapLimit + int64(f.concurrency)*backupHeapLimitPerSlot)
 		}
+		ctx, stopSignals := handleClosedOutput(command.Context())
+		defer stopSignals()
 		session := backup.Session{Concurrency: f.concurrency, RetryTimeout: f.retryTimeout, Notes: command.ErrOrStderr()}
-		if session.Repository, err = f.location.OpenRepository(command.Context()); err != nil {
+		if session.Repository, err = f.location.OpenRepository(ctx); err != nil {
 			return err
 		}
+		session.Repository.SetRetryTimeout(f.retryTimeout)
 		if f.cluster != nil {
 			cluster, err := f.cluster.ReadClusterWithToken()
 			if err != nil {
@@ -90,7 +96,7 @@ func (f *backupFlags) setRun(run func(context.Context, backup.Session) error) {
 			}
 			defer session.Cluster.Close()
 		}
-		return run(command.Context(), session)
+		return run(ctx, session)
 	}
 }
 
@@ -122,12 +128,17 @@ func newBackupInitCommand() *cobra.Command {
 
 func newBackupRunCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run --repository URL --key-file FILE --dir DIR", Short: "Store what has changed since the last run", Args: cobra.NoArgs}
-	flags := addBackupFlags(command).addClusterFlags(30 * time.Second)
+	flags := addBackupFlags(command).addClusterFlags(defaultBackupRetryTimeout)
 	var options backup.RunOptions
 	command.Flags().BoolVar(&options.IsFull, "full", false, "compare every envelope with the repository's listing")
 	command.Flags().BoolVar(&options.IsRepair, "repair", false, "like --full, and also read every object and replace the damaged ones")
 	isFollowing := command.Flags().Bool("follow", false, "keep running until interrupted")
 	interval := command.Flags().Duration("interval", 15*time.Second, "with --follow, the time between the starts of two runs")
+	command.PreRun = func(*cobra.Command, []string) {
+		if *isFollowing {
+			signal.Ignore(syscall.SIGHUP) // A follower outlasts its terminal, as a node does.
+		}
+	}
 	flags.setRun(func(ctx context.Context, session backup.Session) error {
 		switch {
 		case command.Flags().Changed("interval") && (!*isFollowing || *interval < time.Second):
@@ -158,7 +169,7 @@ func newBackupVerifyCommand() *cobra.Command {
 
 func newBackupPruneCommand() *cobra.Command {
 	command := &cobra.Command{Use: "prune --repository URL --key-file FILE --dir DIR", Short: "Delete the content of envelopes that were purged at least 14 days ago", Args: cobra.NoArgs}
-	flags := addBackupFlags(command).addClusterFlags(30 * time.Second)
+	flags := addBackupFlags(command).addClusterFlags(defaultBackupRetryTimeout)
 	retention := command.Flags().Duration("keep-purged", backup.DefaultPurgeRetention, "how long after its purge an envelope can be recovered")
 	flags.setRun(func(ctx context.Context, session backup.Session) error {
 		if *retention < 0 {

@@ -6,8 +6,8 @@
 
 **Cause.** The event of that purge took the time of the envelope's last step, and the tombstone took the time of the event.
 
-**Fix.** A scan reports the later of the event's time and that of its merge, which also corrects existing rows. From cluster version 6 the event has the time of the command. Before a prune deletes an envelope whose tombstone is not later than its last stored step, it asks the cluster for the time and corrects the tombstone. The finder's script passes, with `1 retained`.
+**Fix.** A scan reports the later of the event's time and that of its merge, which also corrects existing rows. From cluster version 6 the event has the time of the command. Before a prune deletes an envelope whose tombstone is not later than its last stored step, or whose bundle is open or damaged, it asks the cluster for the time and corrects the tombstone. A tester, a model, found by reading that the first fix lacked the last two cases. The finder's script passes, with `1 retained`.
 
-**Tests.** `TestPurgeOfForkHasTimeOfItsResolution`, `TestPruneCorrectsTombstoneWithTimeOfLastStep`.
+**Tests.** `TestPurgeOfForkHasTimeOfItsResolution`, `TestPruneCorrectsTombstoneWithTimeOfLastStep`, `TestPruneCorrectsTombstoneWhoseBundleLacksLastStep`.
 
-**Cost.** A prune reads the manifest of each envelope that it deletes. A tombstone of release 0.3 is not corrected if the repository lacks the envelope's last step. `--purged-since` counts a merged purge from its merge.
+**Cost.** A prune reads the manifest of each envelope that it deletes. It scans a shard's purges once if it needs a time. A tombstone of release 0.3 is not corrected if the repository has a finished branch and the other branch had a later step, and only a prune corrects one. `--purged-since` counts a merged purge from its merge.

@@ -12,4 +12,6 @@
 
 **Cost.** One ECDSA signature per unsealed record. The `backup restore` of release 0.3 gets 403 for those.
 
-**Alternatives and limits.** Accepting audit records only during a full restore was rejected on paper: it leaves that window, and the `sign` step. A well-formed record that was forged under release 0.3 cannot be told from a restored one. A seal does not cover the tenant, so an operator's token can still copy a sealed envelope to another tenant.
+**Alternatives and limits.** Accepting audit records only during a full restore was rejected on paper: it leaves that window, and the `sign` step. A well-formed record that was forged under release 0.3 cannot be told from a restored one.
+
+**Other tenant.** A seal covers the id but not the tenant, so at first an operator's token could still copy a sealed envelope to another tenant. A sealed record now also needs the signature unless its id derives from its tenant and its create's idempotency key. Later rows of a bulk send therefore need it too, and the `backup restore` of release 0.3 gets 403 for them. `TestOperatorTokenAloneCopiesNoSealedEnvelopeToOtherTenant` fails without that rule.

@@ -29,6 +29,9 @@ const (
 	maxCreateAttemptCount = 8
 )
 
+// fileSystemDirectories belong to a file system whose mount point is the root of a store. They hold no objects, and may be unreadable.
+var fileSystemDirectories = []string{"lost+found/", ".snapshot/", ".zfs/"}
+
 // directoryStore has one file per object. It never creates root, which may be a missing mount.
 type directoryStore struct{ root string }
 
@@ -152,7 +155,7 @@ func (s *directoryStore) readEntryKeys(ctx context.Context, prefix string) (keys
 		if entry.IsDir() {
 			key += "/"
 		}
-		if strings.HasPrefix(key, prefix) {
+		if strings.HasPrefix(key, prefix) && !slices.Contains(fileSystemDirectories, key) {
 			keys = append(keys, key)
 		}
 	}

@@ -24,6 +24,8 @@ const maxDownloadAttemptCount = 4
 type envelopeCopier struct {
 	Session
 	progress *progress
+	// lock is the one in whose jobs copySteps runs.
+	lock *sharedLock
 	// recorder is set once the run has started.
 	recorder    *repository.Recorder
 	isRepair    bool
@@ -128,7 +130,7 @@ func (c *envelopeCopier) storeBundle(ctx context.Context, site ids.Site, entry *
 	last := record.GetLastStep()
 	source := bundle.Source{
 		Header:     bundle.Header{EnvelopeKey: entry.Key, Version: last.Version, StepHash: ids.Hash(last.Hash), Record: encoded},
-		IsExternal: func(root bundle.Content) bool { return c.sharing.isShared(record, root) },
+		IsExternal: func(root bundle.Content) bool { return c.lock.lock.ExcludesPrune() && c.sharing.isShared(record, root) },
 		Open: func(ctx context.Context, file bundle.Content) (io.ReadCloser, error) {
 			return c.Cluster.OpenFile(ctx, site, entry.Key, file.Hash)
 		},

@@ -25,7 +25,10 @@ func (l Location) wrapError(err error) error {
 	return nil
 }
 
-// CreateRepository writes a new key file and an empty repository. After an error, neither exists.
+// pendingKeySuffix follows KeyPath in the name of a key that no backup has used, because its repository is not known to exist.
+const pendingKeySuffix = ".pending"
+
+// CreateRepository writes an empty repository and a new key file. It can be repeated after an error.
 func (l Location) CreateRepository(ctx context.Context) error {
 	store, err := objectstore.Open(l.URL, l.CredentialsPath)
 	if err != nil {
@@ -34,13 +37,12 @@ func (l Location) CreateRepository(ctx context.Context) error {
 	if l.containsKeyFile() {
 		return fmt.Errorf("--key-file %s is inside the repository, so it would protect nothing", l.KeyPath)
 	}
-	key, err := repository.GenerateKey()
-	if err == nil {
-		err = key.WriteFile(l.KeyPath)
-	}
-	if errors.Is(err, fs.ErrExist) {
+	if _, err := os.Lstat(l.KeyPath); err == nil {
 		return fmt.Errorf("--key-file %s exists, and may be the only key of a repository; choose another path", l.KeyPath)
-	} else if err != nil {
+	}
+	pendingPath := l.KeyPath + pendingKeySuffix
+	key, isNew, err := loadOrCreateKey(pendingPath)
+	if err != nil {
 		return fmt.Errorf("--key-file: %w", err)
 	}
 	if !objectstore.IsS3(l.URL) {
@@ -49,10 +51,26 @@ func (l Location) CreateRepository(ctx context.Context) error {
 	if err == nil {
 		err = repository.Create(ctx, store, key)
 	}
-	if err != nil {
-		return errors.Join(l.wrapError(err), os.Remove(l.KeyPath))
+	if err != nil && isNew && !errors.Is(err, repository.ErrOutcomeUnknown) {
+		return errors.Join(l.wrapError(err), os.Remove(pendingPath))
 	}
-	return nil
+	if err = l.wrapError(err); err == nil {
+		err = key.WriteFile(l.KeyPath)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; repeat this command, which takes the key from %s", err, pendingPath)
+	}
+	return os.Remove(pendingPath)
+}
+
+func loadOrCreateKey(path string) (key *repository.Key, isNew bool, err error) {
+	if key, err = repository.ReadKeyFile(path); !errors.Is(err, fs.ErrNotExist) {
+		return key, false, err
+	}
+	if key, err = repository.GenerateKey(); err == nil {
+		err = key.WriteFile(path)
+	}
+	return key, true, err
 }
 
 func (l Location) containsKeyFile() bool {

@@ -126,9 +126,15 @@ func (p *progress) countEnvelope(key ids.EnvelopeKey, outcome Outcome) {
 }
 
 func (p *progress) printNote(format string, arguments ...any) {
+	_ = p.writeNote(format, arguments...) // A closed output does not end the command.
+}
+
+// writeNote is printNote for a line without which the command must not continue.
+func (p *progress) writeNote(format string, arguments ...any) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	fmt.Fprintf(p.notes, format+"\n", arguments...)
+	_, err := fmt.Fprintf(p.notes, format+"\n", arguments...)
+	return err
 }
 
 // reportProblem makes the command fail at its end. It ignores a repeated message, so each pass reports what it skips,

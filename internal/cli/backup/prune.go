@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/internal/base/clock"
@@ -31,6 +33,8 @@ type pruner struct {
 	deletions []func(context.Context) error
 	// queuedRoots has the roots of deletions. A value is true if a bundle needs the root, although its reference may be missing.
 	queuedRoots map[ids.FileKey]bool
+	// purgeScans shares one call of scanRecentPurges among the envelopes of a shard.
+	purgeScans *lru.Cache[ids.Shard, func() (purgeTimes, error)]
 }
 
 // PruneRepository deletes the bundles and holds of the envelopes that were purged at least retention ago, if the cluster
@@ -39,7 +43,9 @@ func (s Session) PruneRepository(ctx context.Context, retention time.Duration) (
 	progress := s.startProgress("Pruning")
 	c, err := s.readCatalog(ctx, progress)
 	if err == nil {
-		err = (&pruner{catalog: c, queuedRoots: map[ids.FileKey]bool{}}).runPrune(ctx, retention)
+		p := &pruner{catalog: c, queuedRoots: map[ids.FileKey]bool{}}
+		p.purgeScans, _ = lru.New[ids.Shard, func() (purgeTimes, error)](2 * maxActiveShardCount) // Only a size below 1 fails.
+		err = p.runPrune(ctx, retention)
 	} else if errors.Is(err, errEmptyRepository) {
 		err = nil
 	}
@@ -113,31 +119,47 @@ func (p *pruner) isPruneDue(ctx context.Context, entry repository.Entry, maxPurg
 		err = errors.New("the cluster does not report it purged")
 	}
 	if err == nil {
-		err = p.correctPurgeTime(ctx, entry, stored)
+		err = p.correctPurgeTime(ctx, entry, stored, maxPurgeTime)
 	}
 	return err == nil && !getPurgeTime(stored).After(maxPurgeTime), err
 }
 
-// correctPurgeTime updates a tombstone that has the time of the last step, which release 0.3 reported for the purge of a fork.
-func (p *pruner) correctPurgeTime(ctx context.Context, entry repository.Entry, stored *backupapi.Record) error {
+// correctPurgeTime updates a tombstone that may have the time of the last step, which release 0.3 reported for the purge of a fork.
+func (p *pruner) correctPurgeTime(ctx context.Context, entry repository.Entry, stored *backupapi.Record, maxPurgeTime time.Time) error {
 	name, _ := entry.FindNewestBundle()
 	record, err := p.Repository.ReadRecord(ctx, entry, name)
-	if err != nil || record.GetLastStep().TimeUnixMicro < stored.Tombstone.PurgeTimeUnixMicro {
-		return repository.IgnoreDamage(err)
+	if repository.IgnoreDamage(err) != nil || err == nil && !name.IsOpen && record.GetLastStep().TimeUnixMicro < stored.Tombstone.PurgeTimeUnixMicro {
+		return err
 	}
-	correct := func(key ids.EnvelopeKey, item *backupapi.ScanItem) error {
-		if key != entry.Key || item.Tombstone.GetPurgeTimeUnixMicro() <= stored.Tombstone.PurgeTimeUnixMicro {
-			return nil
-		}
-		stored.Tombstone.PurgeTimeUnixMicro = item.Tombstone.PurgeTimeUnixMicro
+	scan := sync.OnceValues(func() (purgeTimes, error) { return p.scanRecentPurges(ctx, entry.Shard, maxPurgeTime) })
+	if earlierScan, exists, _ := p.purgeScans.PeekOrAdd(entry.Shard, scan); exists {
+		scan = earlierScan
+	}
+	recentPurges, err := scan()
+	if purgeTime, isRecent := recentPurges[entry.Key]; isRecent && err == nil {
+		stored.Tombstone.PurgeTimeUnixMicro = purgeTime
 		return p.Repository.PutTombstone(ctx, &entry, stored)
 	}
+	return err
+}
+
+// purgeTimes has Unix times in microseconds.
+type purgeTimes = map[ids.EnvelopeKey]int64
+
+// scanRecentPurges returns the purges of shard after maxPurgeTime.
+func (p *pruner) scanRecentPurges(ctx context.Context, shard ids.Shard, maxPurgeTime time.Time) (recentPurges purgeTimes, err error) {
+	recentPurges = purgeTimes{}
 	for _, site := range bothSites {
-		if _, err = p.Cluster.ScanShard(ctx, site, entry.Shard, backupapi.ScanMode_SCAN_MODE_PURGES, nil, correct); err == nil {
+		if _, err = p.Cluster.ScanShard(ctx, site, shard, backupapi.ScanMode_SCAN_MODE_PURGES, nil, func(key ids.EnvelopeKey, item *backupapi.ScanItem) error {
+			if purgeTime := item.Tombstone.GetPurgeTimeUnixMicro(); purgeTime > maxPurgeTime.UnixMicro() {
+				recentPurges[key] = purgeTime
+			}
+			return nil
+		}); err == nil {
 			break
 		}
 	}
-	return err
+	return recentPurges, err
 }
 
 // pruneHolds deletes the policies of the envelopes of which only the tombstone remains.

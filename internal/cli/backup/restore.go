@@ -43,6 +43,9 @@ type restore struct {
 	lock          *sharedLock
 	batches       batchLimiter
 	uploadedFiles *oncePerFile
+	// isContinuation means that the cluster has an unfinished full restore of this repository, whose output may be lost.
+	isContinuation bool
+	fullDisks      fullDiskObserver
 	// These have the sizes Concurrency, maxLoadedBytes and maxUploadBytes.
 	transferSlots, loadedBytes, uploadBytes *semaphore.Weighted
 }
@@ -68,6 +71,7 @@ func (r *restore) runRestore(ctx context.Context) (err error) {
 	if other := cluster.RestoringRepositoryID; r.options.isAll() && other != "" && other != r.Repository.GetID() {
 		return fmt.Errorf("the cluster has an unfinished restore of another repository, %s; finish it, or run `serafin backup restore --abort`", other)
 	}
+	r.isContinuation = cluster.RestoringRepositoryID == r.Repository.GetID()
 	if err := r.checkSelection(ctx); err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
@@ -75,7 +79,7 @@ func (r *restore) runRestore(ctx context.Context) (err error) {
 		return err
 	}
 	if r.lock != nil {
-		defer func() { err = cmp.Or(err, r.lock.releaseAfterJobs(ctx)) }()
+		defer func() { err = cmp.Or(err, r.lock.releaseLock(ctx)) }()
 	}
 	if !r.options.isAll() {
 		return r.importSelection(ctx, cluster)
@@ -112,7 +116,7 @@ func setRestore(ctx context.Context, openAuthority func() (Authority, error), re
 
 // acquireLock accepts a full or read-only repository. A concurrent prune can then fail an envelope, but not falsify it.
 func (r *restore) acquireLock(ctx context.Context) error {
-	lock := r.newSharedLock(func() {})
+	lock := r.newSharedLock(r.progress, func() {})
 	err := lock.startJob(ctx)
 	if errors.Is(err, repository.ErrStore) {
 		r.printNote("Restoring without a lock, so do not run prune meanwhile: %v", err)
@@ -120,6 +124,7 @@ func (r *restore) acquireLock(ctx context.Context) error {
 	} else if err == nil {
 		r.lock = lock
 		lock.endJob()
+		lock.startPolling(ctx)
 	}
 	return err
 }

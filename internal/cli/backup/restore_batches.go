@@ -19,7 +19,6 @@ const (
 	maxBatchEnvelopeCount = 16 << 10
 	maxBatchByteCount     = 16 << 30
 	syncPollInterval      = 200 * time.Millisecond
-	spacePollInterval     = 5 * time.Second
 )
 
 // batchLimiter pauses all jobs after each batch, until the cluster has absorbed it. It is safe for concurrent use.
@@ -52,7 +51,7 @@ func (b *batchLimiter) startJob(ctx context.Context) error {
 
 func (b *batchLimiter) endJob() { b.jobSlots.Release(1) }
 
-// waitUntilInSync fails once the cluster's backlog has not changed for RetryTimeout.
+// waitUntilInSync fails once the cluster's backlog has not changed for RetryTimeout, unless disks are full.
 func (r *restore) waitUntilInSync(ctx context.Context) error {
 	var previous storeapi.Status
 	for changeTime := time.Now(); ; {
@@ -62,6 +61,10 @@ func (r *restore) waitUntilInSync(ctx context.Context) error {
 			return nil
 		case status.RecordsOwed != previous.RecordsOwed || status.FilesOwed != previous.FilesOwed:
 			previous, changeTime = status, time.Now()
+		case time.Since(changeTime) >= r.RetryTimeout && r.hasRecentFullDisk(ctx):
+			if err := r.waitForSpace(ctx); err != nil {
+				return err
+			}
 		case time.Since(changeTime) >= r.RetryTimeout && err != nil:
 			return err
 		case time.Since(changeTime) >= r.RetryTimeout:
@@ -71,11 +74,4 @@ func (r *restore) waitUntilInSync(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// waitForSpace has no timeout, because eviction to the archive, or an operator, frees space.
-func (r *restore) waitForSpace(ctx context.Context) error {
-	r.setStage("Waiting for free space on the nodes' disks")
-	defer r.setStage("Restoring")
-	return clock.Sleep(ctx, spacePollInterval)
 }

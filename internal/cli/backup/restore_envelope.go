@@ -33,18 +33,17 @@ func (r *restore) restoreEntry(ctx context.Context, entry repository.Entry) erro
 		return err
 	}
 	defer r.batches.endJob()
-	if r.lock != nil {
-		if err := r.lock.startJob(ctx); err != nil {
-			return err
-		}
-		defer r.lock.endJob()
+	var outcome Outcome
+	transfer := func() (err error) {
+		outcome, err = r.transferEntry(ctx, entry)
+		return err
 	}
-	outcome, err := r.transferEntry(ctx, entry)
-	for clusterapi.GetReason(err) == problem.ReasonDiskFull {
-		if err = r.waitForSpace(ctx); err == nil {
-			outcome, err = r.transferEntry(ctx, entry)
+	err := r.retryWhileDisksAreFull(ctx, func() error {
+		if r.lock == nil {
+			return transfer()
 		}
-	}
+		return r.lock.runJob(ctx, transfer)
+	})
 	switch {
 	case err == nil:
 		r.countEnvelope(entry.Key, outcome)
@@ -79,6 +78,9 @@ func (r *restore) transferEntry(ctx context.Context, entry repository.Entry) (Ou
 	case live.GetTombstone() != nil:
 		return OutcomePurged, nil
 	case live.HasStep(name.Version, name.StepHash[:]) && !isNamed:
+		if name.IsOpen && r.isContinuation {
+			return OutcomeUnchanged, r.writeNote("Envelope %s is open in the backup, and was restored at version %d before.", entry.Key.GetID(), name.Version)
+		}
 		return OutcomeUnchanged, nil
 	}
 	loaded, release, err := r.loadEnvelope(ctx, entry)
@@ -129,6 +131,11 @@ func (r *restore) transferEnvelope(ctx context.Context, loaded *repository.Envel
 		return "", describeConflict(relation)
 	case record.IsOpen() && !r.options.IsDataLossConfirmed:
 		return "", errors.New("it is open, so it needs --confirm-data-loss")
+	case record.IsOpen():
+		// The name precedes the import, which the cluster may apply although its answer never arrives.
+		if err := r.writeNote("Envelope %s is open, and is being restored at version %d.", record.GetKey().GetID(), len(record.Steps)); err != nil {
+			return "", err
+		}
 	}
 	relation, err := r.submitEnvelope(ctx, loaded)
 	if problem.HasCode(err, problem.FileNotFound) {
@@ -141,7 +148,6 @@ func (r *restore) transferEnvelope(ctx context.Context, loaded *repository.Envel
 	case relation != backupapi.Present:
 		return "", describeConflict(relation)
 	case record.IsOpen():
-		r.printNote("Envelope %s is open, and was restored at version %d.", record.GetKey().GetID(), len(record.Steps))
 		return OutcomeRestoredOpen, nil
 	}
 	return OutcomeRestored, nil

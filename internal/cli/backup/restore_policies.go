@@ -26,7 +26,7 @@ func (r *restore) importPolicies(ctx context.Context, cluster backupapi.Cluster)
 		if policy, err = r.omitHoldsBeforePurge(ctx, subject, policy.OmitReleases()); err != nil || policy.SizeVT() == 0 {
 			return err
 		}
-		return r.importPolicy(ctx, subject, policy, cluster.ID != r.source.ClusterID)
+		return r.retryWhileDisksAreFull(ctx, func() error { return r.importPolicy(ctx, subject, policy, cluster.ID != r.source.ClusterID) })
 	})
 }
 

@@ -110,12 +110,14 @@ func (s Session) FollowCluster(ctx context.Context, options RunOptions, interval
 func (s Session) runPass(ctx context.Context, options *RunOptions, sharing *sharingDetector) (Report, error) {
 	r := &run{Session: s, progress: s.startProgress("Backing up"), options: *options, transferSlots: s.newTransferSlots()}
 	r.copier = newEnvelopeCopier(s, r.progress, sharing, options.IsRepair)
-	r.lock = s.newSharedLock(r.copier.storedRoots.forgetAll)
+	r.lock = s.newSharedLock(r.progress, r.copier.storedRoots.forgetAll)
+	r.copier.lock = r.lock
 	err := r.loadState(ctx)
 	if err == nil {
+		r.lock.startPolling(ctx)
 		err = r.backUpAndCommit(ctx)
 	}
-	if err = cmp.Or(err, r.lock.releaseAfterJobs(ctx)); err == nil && !r.isIncomplete.Load() {
+	if err = cmp.Or(err, r.lock.releaseLock(ctx)); err == nil && !r.isIncomplete.Load() {
 		*options = RunOptions{}
 		r.recordCompletion(ctx)
 	}
@@ -149,7 +151,9 @@ func (r *run) backUpAndCommit(ctx context.Context) error {
 		return err
 	}
 	hasVisitedAllChanges := !completeTime.IsZero() && !r.hasSkippedSite.Load()
-	return r.recorder.FinishRun(finishCtx, r.lock.lock, hasVisitedAllChanges, hasVisitedAllChanges && r.options.ignoresCursors())
+	return r.lock.runJob(finishCtx, func() error {
+		return r.recorder.FinishRun(finishCtx, r.lock.lock, hasVisitedAllChanges, hasVisitedAllChanges && r.options.ignoresCursors())
+	})
 }
 
 // compareAfterOverlap follows a complete pass over the changes. Without that condition, every run would compare all shards during an outage or a fork.

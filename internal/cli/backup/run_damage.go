@@ -96,7 +96,8 @@ func (r *run) replaceRoots(ctx context.Context, entry repository.Entry, roots []
 			if !entry.HasTombstone && !problem.HasCode(err, problem.NotFound) && !problem.HasCode(err, problem.FileNotFound) {
 				r.isIncomplete.Store(true)
 			}
-			r.reportEnvelope(entry.Key, fmt.Errorf("%w: the shared file %s is missing or has other bytes, and the cluster cannot replace it: %w", repository.ErrDamaged, root.Key.GetHash(), err))
+			r.reportEnvelope(entry.Key, fmt.Errorf("%w: the shared file %s is missing or has other bytes, and the cluster cannot replace it: %w; "+
+				"put an intact copy back, or delete the bundles that need it and repeat --repair", repository.ErrDamaged, root.Key.GetHash(), err))
 		}
 	}
 	return nil

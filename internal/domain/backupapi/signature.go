@@ -15,9 +15,17 @@ import (
 // signatureType is the JWS `typ` header, which separates these signatures from the authority's others.
 const signatureType = "serafin-restored-record-v1"
 
-// NeedsSignature reports whether no seal proves a record that has passed Verify. Anyone can compute a hash chain, and a seal does not cover the tenant.
+// NeedsSignature reports whether no seal proves a record that has passed Verify. Anyone can compute a hash chain.
 func (r *Record) NeedsSignature() bool {
-	return len(r.Steps) == 0 || r.GetLastStep().Seal == "" || r.GetKey().GetTenant() == ids.AuditTenant
+	return len(r.Steps) == 0 || r.GetLastStep().Seal == "" || r.GetKey().GetTenant() == ids.AuditTenant || !r.isTenantProven()
+}
+
+// isTenantProven reports whether the id derives from the record's tenant, because a seal covers only the id. It is false also for
+// a later row of a bulk send, and for a create without an idempotency key.
+func (r *Record) isTenantProven() bool {
+	key := r.GetKey()
+	derived := ids.NewEnvelopeID(key.GetOrigin(), key.GetTenant(), r.Steps[0].Step.Request.IdempotencyKey, 0)
+	return ids.NewEnvelopeKey(key.GetTenant(), derived).GetCreateKey() == key.GetCreateKey()
 }
 
 // computeSignedDigest covers the envelope key, and the chain or the tombstone.

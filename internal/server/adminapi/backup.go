@@ -163,7 +163,7 @@ func (s *BackupServer) restoreRecord(writer http.ResponseWriter, request *http.R
 		return problem.Errorf(problem.InvalidRequest, "the record of envelope %s is invalid: %v", key.GetID(), err)
 	}
 	if record.NeedsSignature() && !record.IsSignatureValid(request.URL.Query().Get(backupapi.SignatureParameter), s.AuthorityKeys) {
-		return problem.Errorf(api.CodeForbidden, "the record of envelope %s has no seal, so query parameter %s must be its signature by the cluster's certificate authority; "+
+		return problem.Errorf(api.CodeForbidden, "the record of envelope %s has no seal that proves its steps and its tenant, so query parameter %s must be its signature by the cluster's certificate authority; "+
 			"use `serafin backup restore` of the cluster's release with its operator directory", key.GetID(), backupapi.SignatureParameter)
 	}
 	watchdog.ReportProgress(request.Context())

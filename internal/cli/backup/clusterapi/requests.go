@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/backupapi"
 	"serafin.example/store/internal/domain/custody"
+	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/storeapi"
 )
 
@@ -54,6 +55,28 @@ func (c *Client) DescribeCluster(ctx context.Context) (backupapi.Cluster, error)
 // GetStatus asks only site.
 func (c *Client) GetStatus(ctx context.Context, site ids.Site) (storeapi.Status, error) {
 	return exchangeJSON[storeapi.Status](ctx, c, request{path: "/v1/status", site: site, isPinned: true, maxRetryTime: siteRetryTime})
+}
+
+// diskReport is a part of diagnostics.Report.
+type diskReport struct {
+	Sites [2]struct {
+		Nodes []struct {
+			DegradedReason nodehealth.Reason `json:"degraded_reason"`
+		} `json:"nodes"`
+	} `json:"sites"`
+}
+
+// HasFullDisk reports whether a node of either site is degraded for lack of space.
+func (c *Client) HasFullDisk(ctx context.Context) (bool, error) {
+	report, err := exchangeJSON[diskReport](ctx, c, request{path: "/v1/admin/status", maxRetryTime: siteRetryTime})
+	for _, site := range report.Sites {
+		for _, node := range site.Nodes {
+			if node.DegradedReason == nodehealth.ReasonDiskFull {
+				return true, err
+			}
+		}
+	}
+	return false, err
 }
 
 // RecordCompletion tells only site.

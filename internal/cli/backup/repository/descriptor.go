@@ -30,15 +30,32 @@ type descriptor struct {
 	KeyID   string `json:"key_id"`
 }
 
-// Create makes a repository in an empty store.
+// ErrOutcomeUnknown is wrapped by an error of Create after which the repository may exist.
+var ErrOutcomeUnknown = errors.New("the repository may have been created")
+
+// Create makes a repository in a store that is empty, or has only the descriptor of an earlier call with key.
 func Create(ctx context.Context, store objectstore.Store, key *Key) error {
-	for object, err := range store.List(ctx, "", "") {
+	r := &Repository{store: store, key: key}
+	hasDescriptor := false
+	for objectKey, err := range r.listKeys(ctx, "", "") {
 		if err != nil {
-			return wrapStoreError(err)
+			return err
+		} else if hasDescriptor = objectKey == DescriptorKey; !hasDescriptor {
+			return fmt.Errorf("the location is not empty: it has the object %.200q", objectKey)
 		}
-		return fmt.Errorf("the location is not empty: it has the object %.200q", object.Key)
 	}
-	return (&Repository{store: store, key: key, id: rand.Text()}).putDescriptor(ctx)
+	if hasDescriptor {
+		if _, err := r.readDescriptor(ctx); errors.Is(err, ErrStore) {
+			return err
+		} else if err != nil {
+			return fmt.Errorf("the location is not empty: it has %s, but no backup; if the key file of that repository is lost, delete the object", DescriptorKey)
+		}
+	}
+	r.id = rand.Text()
+	if err := r.putDescriptor(ctx); err != nil {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return nil
 }
 
 func (r *Repository) putDescriptor(ctx context.Context) error {
@@ -46,7 +63,7 @@ func (r *Repository) putDescriptor(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return wrapStoreError(r.store.Put(ctx, DescriptorKey, int64(len(encoded)), bytes.NewReader(encoded)))
+	return r.retryRequest(ctx, func() error { return r.store.Put(ctx, DescriptorKey, int64(len(encoded)), bytes.NewReader(encoded)) })
 }
 
 func (r *Repository) readDescriptor(ctx context.Context) (found descriptor, _ error) {

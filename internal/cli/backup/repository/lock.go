@@ -29,6 +29,8 @@ const (
 type Lock struct {
 	repository *Repository
 	objectKey  string
+	// bypassedKey names the exclusive lock beside which LockSharedOrBypass has taken this one.
+	bypassedKey string
 }
 
 // Release also works after ctx has ended. If the store fails, the process deletes the lock before it takes its next one.
@@ -66,7 +68,7 @@ func (r *Repository) putLock(ctx context.Context, prefix string) (*Lock, error) 
 	if err := r.deleteEndedLocks(ctx); err != nil {
 		return nil, err
 	}
-	lock := &Lock{r, prefix + rand.Text()}
+	lock := &Lock{repository: r, objectKey: prefix + rand.Text()}
 	hostName, _ := os.Hostname() // The name is only a hint for the operator.
 	holder := fmt.Sprintf("process %d on host %q since %s", os.Getpid(), hostName, time.Now().UTC().Format(time.RFC3339))
 	// A canceled upload could complete after the release.
@@ -104,11 +106,17 @@ func (r *Repository) waitUntilUnlocked(ctx context.Context, prefix string, deadl
 	}
 }
 
-func (r *Repository) newLockedError(ctx context.Context, objectKey string) error {
-	return fmt.Errorf("the repository has the lock %s; if that process has ended, run `serafin backup unlock`", r.describeLock(ctx, objectKey))
+type lockedError struct{ objectKey, description string }
+
+func (e *lockedError) Error() string {
+	return fmt.Sprintf("the repository has the lock %s; if that process has ended, run `serafin backup unlock`", e.description)
 }
 
-// IsExclusiveLockRequested reports whether the holders of shared locks must release them.
+func (r *Repository) newLockedError(ctx context.Context, objectKey string) error {
+	return &lockedError{objectKey, r.describeLock(ctx, objectKey)}
+}
+
+// IsExclusiveLockRequested reports whether a process holds or awaits the exclusive lock.
 func (r *Repository) IsExclusiveLockRequested(ctx context.Context) (bool, error) {
 	other, err := r.findFirstKey(ctx, exclusiveLockPrefix, "")
 	return other != "", err
@@ -132,6 +140,40 @@ func (r *Repository) LockShared(ctx context.Context, timeout time.Duration) (*Lo
 			return nil, err
 		}
 	}
+}
+
+// LockSharedOrBypass is LockShared, except that it takes the lock beside an exclusive one that outlasts timeout. It waits only
+// once for each of those, and then passes the error of LockShared to reportBypass.
+func (r *Repository) LockSharedOrBypass(ctx context.Context, timeout time.Duration, reportBypass func(error)) (*Lock, error) {
+	knownKey, _ := r.bypassedLockKey.Load().(string)
+	if knownKey != "" {
+		if exists, err := r.hasObject(ctx, knownKey); err != nil {
+			return nil, err
+		} else if exists {
+			timeout = 0
+		}
+	}
+	lock, err := r.LockShared(ctx, timeout)
+	locked, isLocked := errors.AsType[*lockedError](err)
+	if !isLocked {
+		return lock, err
+	}
+	if r.bypassedLockKey.Store(locked.objectKey); locked.objectKey != knownKey {
+		reportBypass(locked)
+	}
+	if lock, err = r.putLock(ctx, sharedLockPrefix); err == nil {
+		lock.bypassedKey = locked.objectKey
+	}
+	return lock, err
+}
+
+// ExcludesPrune is false for a lock beside an exclusive one. That prune may only be paused, and can then delete any shared root that no bundle needed at its start.
+func (l *Lock) ExcludesPrune() bool { return l.bypassedKey == "" }
+
+// NeedsRenewal reports whether the holder of a shared lock must release it, because a prune waits or the bypassed one has ended.
+func (l *Lock) NeedsRenewal(ctx context.Context) (bool, error) {
+	exclusiveKey, err := l.repository.findFirstKey(ctx, exclusiveLockPrefix, "")
+	return err == nil && exclusiveKey != l.bypassedKey, err
 }
 
 // LockExclusive waits up to timeout for the end of the shared locks. It fails at once beside another exclusive lock.

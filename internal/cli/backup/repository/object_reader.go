@@ -64,6 +64,7 @@ func (o *objectReader) attemptRead(buffer []byte) (length int, err error) {
 func isEndOfObject(err error) bool { return err == io.EOF } //nolint:errorlint // io.Reader returns it unwrapped.
 
 func (o *objectReader) Read(buffer []byte) (int, error) {
+	var retries retrier
 	for attemptCount := 1; o.failure == nil; attemptCount++ {
 		switch length, err := o.attemptRead(buffer); {
 		case err == nil || isEndOfObject(err):
@@ -74,8 +75,12 @@ func (o *objectReader) Read(buffer []byte) (int, error) {
 			o.failure = newDamageError(o.objectKey, objectstore.ErrNotFound)
 		case attemptCount > maxReadAttemptCount:
 			o.failure = newDamageError(o.objectKey, fmt.Errorf("%w: %w", errUnreadable, err))
-		case clock.Sleep(o.ctx, minReadRetryDelay<<(attemptCount-1)) != nil, attemptCount == maxReadAttemptCount && !o.canReadOtherObject():
+		case clock.Sleep(o.ctx, minReadRetryDelay<<(attemptCount-1)) != nil:
 			o.failure = wrapStoreError(err)
+		case attemptCount == maxReadAttemptCount && !o.canReadOtherObject():
+			if attemptCount = 0; !retries.waitForRetry(o.ctx, err, o.repository.retryTimeout) {
+				o.failure = wrapStoreError(err)
+			}
 		}
 	}
 	if o.ctx.Err() != nil {

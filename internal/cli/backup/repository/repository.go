@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"filippo.io/age"
 
@@ -40,10 +41,14 @@ type Repository struct {
 	store objectstore.Store
 	key   *Key
 	id    string
+	// retryTimeout is set by SetRetryTimeout.
+	retryTimeout time.Duration
 	// transferredBytes counts the ciphertext that was read and written.
 	transferredBytes atomic.Int64
 	// endedLockKeys has the locks of this process that await their deletion.
 	endedLockKeys sync.Map
+	// bypassedLockKey has the key of the last exclusive lock that has outlasted the timeout of LockSharedOrBypass.
+	bypassedLockKey atomic.Value
 	// hasSource is set once ReadSource has found one.
 	hasSource atomic.Bool
 }
@@ -65,10 +70,10 @@ func (r *Repository) putObject(ctx context.Context, objectKey string, size int64
 	if _, err := io.CopyN(&body, ciphertext, size); err != nil {
 		return err
 	}
-	if err = r.store.Put(ctx, objectKey, size, body.newReader(0, size)); err == nil {
+	if err = r.retryRequest(ctx, func() error { return r.store.Put(ctx, objectKey, size, body.newReader(0, size)) }); err == nil {
 		r.transferredBytes.Add(size)
 	}
-	return wrapStoreError(err)
+	return err
 }
 
 // putNamedObject starts the plaintext with a line that has objectKey, so that no other object can take its place. The key of a bundle or a root has the hash instead.
@@ -131,8 +136,20 @@ func (r *Repository) listValidKeys(ctx context.Context, prefix string) iter.Seq2
 // listKeys ends after an error.
 func (r *Repository) listKeys(ctx context.Context, prefix, startAfter string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		for object, err := range r.store.List(ctx, prefix, startAfter) {
-			if !yield(object.Key, wrapStoreError(err)) || err != nil {
+		for lastKey, retries := startAfter, (retrier{}); ; {
+			var listErr error
+			for object, err := range r.store.List(ctx, prefix, lastKey) {
+				if listErr = err; err != nil {
+					break
+				} else if !yield(object.Key, nil) {
+					return
+				}
+				lastKey, retries = object.Key, retrier{}
+			}
+			if listErr == nil {
+				return
+			} else if !retries.waitForRetry(ctx, listErr, r.retryTimeout) {
+				yield("", wrapStoreError(listErr))
 				return
 			}
 		}
@@ -153,7 +170,7 @@ func (r *Repository) hasObject(ctx context.Context, objectKey string) (bool, err
 }
 
 func (r *Repository) eraseObjects(ctx context.Context, prefix string) error {
-	return wrapStoreError(r.store.Erase(ctx, prefix))
+	return r.retryRequest(ctx, func() error { return r.store.Erase(ctx, prefix) })
 }
 
 // IsMissingObject reports whether err is the damage of an object that does not exist.

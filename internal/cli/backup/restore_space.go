@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/syncutil"
+	"serafin.example/store/internal/cli/backup/clusterapi"
+)
+
+const (
+	spacePollInterval = 5 * time.Second
+	// minResumeTimeout exceeds the time that a fenced site needs to resume once it has space.
+	minResumeTimeout = time.Minute
+)
+
+// fullDiskObserver shares the cluster's status among the jobs of a restore.
+type fullDiskObserver struct {
+	mutex syncutil.ChannelMutex
+	// fullTime is when the status last showed a full disk.
+	fullTime time.Time
+}
+
+// hasRecentFullDisk reports whether a node's disk is full, or has been until so recently that its site may still be fenced.
+func (r *restore) hasRecentFullDisk(ctx context.Context) bool {
+	o := &r.fullDisks
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if time.Since(o.fullTime) >= spacePollInterval {
+		if isFull, err := r.Cluster.HasFullDisk(ctx); isFull && err == nil {
+			o.fullTime = time.Now()
+		}
+	}
+	return time.Since(o.fullTime) < max(r.RetryTimeout, minResumeTimeout)
+}
+
+// retryWhileDisksAreFull also covers a site that has fenced itself for lack of space, for which the cluster answers with other reasons than disk_full.
+func (r *restore) retryWhileDisksAreFull(ctx context.Context, request func() error) error {
+	lastingReasons := []problem.Reason{problem.ReasonForked, problem.ReasonOriginDestroyed}
+	for {
+		err := request()
+		reason := clusterapi.GetReason(err)
+		if reason == "" || slices.Contains(lastingReasons, reason) {
+			return err
+		}
+		isFull := r.hasRecentFullDisk(ctx) || reason == problem.ReasonDiskFull
+		// A site fences itself before its status shows the cause.
+		if !isFull && (clock.Sleep(ctx, spacePollInterval) != nil || !r.hasRecentFullDisk(ctx)) {
+			return err
+		}
+		if err := r.waitForSpace(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForSpace is repeated without a timeout, because eviction to the archive, or an operator, frees space.
+func (r *restore) waitForSpace(ctx context.Context) error {
+	r.setStage("Waiting for free space on the nodes' disks")
+	defer r.setStage("Restoring")
+	return clock.Sleep(ctx, spacePollInterval)
+}
