@@ -29,8 +29,10 @@ func (r *restore) hasRecentFullDisk(ctx context.Context) bool {
 	o := &r.fullDisks
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if time.Since(o.fullTime) >= spacePollInterval {
-		if isFull, err := r.Cluster.HasFullDisk(ctx); isFull && err == nil {
+	for _, site := range bothSites {
+		if time.Since(o.fullTime) < spacePollInterval {
+			break
+		} else if isFull, err := r.Cluster.HasFullDisk(ctx, site); isFull && err == nil {
 			o.fullTime = time.Now()
 		}
 	}

@@ -66,14 +66,12 @@ type diskReport struct {
 	} `json:"sites"`
 }
 
-// HasFullDisk reports whether a node of either site is degraded for lack of space.
-func (c *Client) HasFullDisk(ctx context.Context) (bool, error) {
-	report, err := exchangeJSON[diskReport](ctx, c, request{path: "/v1/admin/status", maxRetryTime: siteRetryTime})
-	for _, site := range report.Sites {
-		for _, node := range site.Nodes {
-			if node.DegradedReason == nodehealth.ReasonDiskFull {
-				return true, err
-			}
+// HasFullDisk reports whether the status at site shows a node that is degraded for lack of space.
+func (c *Client) HasFullDisk(ctx context.Context, site ids.Site) (bool, error) {
+	report, err := exchangeJSON[diskReport](ctx, c, request{path: "/v1/admin/status", site: site, isPinned: true, maxRetryTime: siteRetryTime})
+	for _, node := range report.Sites[site].Nodes {
+		if node.DegradedReason == nodehealth.ReasonDiskFull {
+			return true, err
 		}
 	}
 	return false, err
