@@ -152,7 +152,7 @@ func (s Session) applyActionByAddress(ctx context.Context, envelopeID string, re
 			break
 		}
 		refusal, refusedVersion := err, record.Version
-		if err = s.uploadInlineFiles(ctx, request.Files); err == nil {
+		if err = s.uploadInlineFiles(ctx, envelopeID, request.Files); err == nil {
 			record, err = s.Client.GetEnvelope(ctx, envelopeID)
 		}
 		if err == nil && record.Version == refusedVersion {
@@ -196,10 +196,10 @@ func findActionIndex(record *client.Record, idempotencyKey string) int {
 
 // uploadInlineFiles turns files into references, so that no transfer lies between the next read and its action.
 // A file with a single_site receipt stays inline, because the envelope's home may be unable to fetch it.
-func (s Session) uploadInlineFiles(ctx context.Context, files []client.File) error {
+func (s Session) uploadInlineFiles(ctx context.Context, envelopeID string, files []client.File) error {
 	for index, file := range files {
 		if file.Content != nil {
-			receipt, err := s.Client.UploadFile(ctx, file)
+			receipt, err := s.Client.UploadFileForEnvelope(ctx, envelopeID, file)
 			if err != nil {
 				return err
 			}

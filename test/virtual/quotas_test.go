@@ -114,6 +114,6 @@ func TestRenewedUploadCountsAgainstTheQuota(t *testing.T) {
 		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
 		s.WaitForSuccess("a", upload)
 		time.Sleep(usageLag)
-		requireQuotaExceeded(t, s.SendOnce("a", upload))
+		requireQuotaExceeded(t, s.SendOnce("a", s.NewUpload(history.NewFile(100))))
 	}, scenario.WithoutCleanup, withOneShard)
 }

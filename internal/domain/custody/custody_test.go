@@ -109,13 +109,12 @@ func TestSumUsageCountsSharedFilesOnce(t *testing.T) {
 
 func TestQuotaStatusAllowsUploadsUpToTheAllowance(t *testing.T) {
 	status := QuotaStatus{QuotaBytes: 1000, FileBytes: 400}
-	status.UnreferencedBytes[UploadWithoutEnvelope] = 599 + MinUploadAllowance
-	require.False(t, status.RefusesUploads())
+	status.UnreferencedBytes[0] = 599 + MinUploadAllowance
+	require.Nil(t, status.CheckUpload())
 	require.Empty(t, status.DescribeExcess())
 	status.FileBytes = 1 << 40
 	require.NotEmpty(t, status.DescribeExcess())
-	require.Equal(t, problem.QuotaExceeded, status.CheckUpload(UploadWithoutEnvelope).Code)
-	require.Nil(t, status.CheckUpload(UploadForEnvelope))
+	require.Equal(t, problem.QuotaExceeded, status.CheckUpload().Code)
 	status.QuotaBytes = math.MaxInt64
-	require.False(t, status.RefusesUploads())
+	require.Nil(t, status.CheckUpload())
 }

@@ -80,7 +80,7 @@ func (c *call) readRequestParts(parts *partReader, envelopeKey ids.EnvelopeKey, 
 	if err != nil {
 		return nil, nil, err
 	}
-	staged, err := c.stageParts(parts, storeapi.StageTarget{Key: envelopeKey, Request: request})
+	staged, err := c.stageParts(parts, storeapi.StageTarget{Key: envelopeKey, Request: request, Quota: new(storeapi.QuotaDecision)})
 	if err == nil {
 		err = parts.discardEpilogue()
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -18,11 +19,13 @@ import (
 // One node per site meters a tenant, so that the calls to the shards do not grow with the number of nodes.
 
 const (
-	// maxMeteredUploads bounds a meter's memory. Beyond it, unreferenced uploads are replaced by their sum.
+	// maxMeteredUploads bounds a meter's memory. Beyond it, a sample of the unreferenced uploads stands for all.
 	maxMeteredUploads = 1 << 14
 	// A small sample suffices if the quota is at least decisiveErrorCount standard errors away from its result.
 	decisiveErrorCount = 5
 	measureTimeout     = 30 * time.Second
+	// maxReportDelay is how long after the report of a step another node may report the upload of its file.
+	maxReportDelay = 2 * maxMeasureInterval
 )
 
 type meteredUpload struct {
@@ -36,8 +39,6 @@ type meter struct {
 	measured    custody.QuotaStatus
 	measureTime time.Time
 	uploads     map[ids.Hash]meteredUpload
-	// uploadSums have no hashes, so they count until the end of the grace period.
-	uploadSums []meteredUpload
 }
 
 func (s *Service) handleQuotaRequest(call *transport.Request) {
@@ -53,9 +54,12 @@ func (s *Service) handleQuotaRequest(call *transport.Request) {
 	}()
 }
 
-func (s *Service) measureQuotaStatus(ctx context.Context, request quotaRequest) (custody.QuotaStatus, error) {
+func (s *Service) measureQuotaStatus(ctx context.Context, request quotaRequest) (quotaReply, error) {
 	m := loadOrCreate[meter](&s.meters, request.Tenant)
 	m.addUploads(request.Uploads, time.Now())
+	if request.QueriedHash != nil {
+		return quotaReply{IsCounted: m.isCounted(*request.QueriedHash)}, nil
+	}
 	// A measurement that is in progress may have read the previous quota.
 	for range 2 {
 		if status, age := m.getStatus(); age < s.getMeasureInterval() && status.QuotaRevision >= request.MinRevision {
@@ -64,14 +68,14 @@ func (s *Service) measureQuotaStatus(ctx context.Context, request quotaRequest) 
 		select {
 		case result := <-s.measurements.DoChan(string(request.Tenant[:]), func() (any, error) { return nil, s.runMeasurement(request.Tenant, m) }):
 			if result.Err != nil {
-				return custody.QuotaStatus{}, result.Err
+				return quotaReply{}, result.Err
 			}
 		case <-ctx.Done():
-			return custody.QuotaStatus{}, ctx.Err()
+			return quotaReply{}, ctx.Err()
 		}
 	}
 	status, _ := m.getStatus()
-	return status, nil
+	return quotaReply{QuotaStatus: status}, nil
 }
 
 func (s *Service) runMeasurement(tenant ids.Tenant, m *meter) error {
@@ -83,15 +87,17 @@ func (s *Service) runMeasurement(tenant ids.Tenant, m *meter) error {
 	}
 	var uploadCount int
 	now := time.Now()
-	status.UnreferencedBytes, uploadCount = m.sumUploads(now.Add(-s.options.FileGracePeriod))
-	if status.RefusesUploads() || uploadCount > maxMeteredUploads {
-		keys := m.listDueLookups(tenant, now)
+	status.UnreferencedBytes[0], uploadCount = m.sumUploads(now, s.options.FileGracePeriod)
+	if status.CheckUpload() != nil || uploadCount > maxMeteredUploads {
+		// A step at the other site is reported to the meter there, and shows here only in the usage.
+		previous, _ := m.getStatus()
+		keys := m.listDueLookups(tenant, now, status.FileBytes != previous.FileBytes)
 		isReferenced, err := s.options.FindReferenced(ctx, keys)
 		if err != nil {
 			return err
 		}
 		m.recordLookups(keys, isReferenced, now)
-		status.UnreferencedBytes, _ = m.sumUploads(time.Time{})
+		status.UnreferencedBytes[0], _ = m.sumUploads(now, s.options.FileGracePeriod)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -132,32 +138,42 @@ func (m *meter) addUploads(uploads []upload, now time.Time) {
 		m.uploads = map[ids.Hash]meteredUpload{}
 	}
 	for _, added := range uploads {
-		if added.Class < custody.UploadClassCount && len(m.uploads) < 8*maxMeteredUploads {
-			m.uploads[added.Hash] = meteredUpload{upload: added, arrivalTime: now}
+		known, isKnown := m.uploads[added.Hash]
+		if added.Class != 0 || isKnown && known.isListed() && now.Sub(known.arrivalTime) < maxReportDelay || !isKnown && len(m.uploads) >= 8*maxMeteredUploads {
+			continue
 		}
+		if !added.isListed() {
+			added.Size = max(added.Size, known.Size) // It may stand for other uploads.
+		}
+		m.uploads[added.Hash] = meteredUpload{upload: added, arrivalTime: now}
 	}
 }
 
-// sumUploads first forgets the uploads from before minArrivalTime, which cleanup may delete.
-func (m *meter) sumUploads(minArrivalTime time.Time) (byteCounts [custody.UploadClassCount]int64, uploadCount int) {
+func (m *meter) isCounted(hash ids.Hash) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	countUnlessExpired := func(u meteredUpload) (isExpired bool) {
-		if isExpired = u.arrivalTime.Before(minArrivalTime); !isExpired {
-			byteCounts[u.Class] += u.Size
-		}
-		return isExpired
-	}
-	maps.DeleteFunc(m.uploads, func(_ ids.Hash, u meteredUpload) bool { return countUnlessExpired(u) })
-	m.uploadSums = slices.DeleteFunc(m.uploadSums, countUnlessExpired)
-	return byteCounts, len(m.uploads)
+	return !m.uploads[hash].isListed()
 }
 
-func (m *meter) listDueLookups(tenant ids.Tenant, now time.Time) (keys []ids.FileKey) {
+// sumUploads first forgets the uploads that cleanup may delete, and old reports of listed files.
+func (m *meter) sumUploads(now time.Time, gracePeriod time.Duration) (byteCount int64, uploadCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for hash, u := range m.uploads {
-		if !now.Before(u.nextLookupTime) {
+		if age := now.Sub(u.arrivalTime); age > gracePeriod || u.isListed() && age > maxReportDelay {
+			delete(m.uploads, hash)
+		} else if !u.isListed() {
+			byteCount, uploadCount = byteCount+u.Size, uploadCount+1
+		}
+	}
+	return byteCount, uploadCount
+}
+
+func (m *meter) listDueLookups(tenant ids.Tenant, now time.Time, areAllDue bool) (keys []ids.FileKey) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for hash, u := range m.uploads {
+		if !u.isListed() && (areAllDue || !now.Before(u.nextLookupTime)) {
 			keys = append(keys, ids.NewFileKey(tenant, hash))
 		}
 	}
@@ -177,18 +193,29 @@ func (m *meter) recordLookups(keys []ids.FileKey, isReferenced []bool, now time.
 			m.uploads[u.Hash] = u
 		}
 	}
-	if len(m.uploads) > maxMeteredUploads {
-		m.sumOldestUploads()
-	}
+	m.sampleUploads()
 }
 
-// sumOldestUploads requires the lock.
-func (m *meter) sumOldestUploads() {
-	var sums [custody.UploadClassCount]meteredUpload
-	sorted := slices.SortedFunc(maps.Values(m.uploads), func(a, b meteredUpload) int { return a.arrivalTime.Compare(b.arrivalTime) })
-	for _, u := range sorted[:len(sorted)-maxMeteredUploads/2] {
-		delete(m.uploads, u.Hash)
-		sums[u.Class] = meteredUpload{upload: upload{Size: sums[u.Class].Size + u.Size, Class: u.Class}, arrivalTime: u.arrivalTime}
+// sampleUploads requires the lock. Of two uploads it keeps one, chosen in proportion to its size, with the size of both.
+// The sum stays exact until a step lists a file, is unbiased afterwards, and is 0 once all are listed.
+func (m *meter) sampleUploads() {
+	counted := slices.DeleteFunc(slices.Collect(maps.Values(m.uploads)), meteredUpload.isListed)
+	slices.SortFunc(counted, func(a, b meteredUpload) int { return a.arrivalTime.Compare(b.arrivalTime) })
+	for len(counted) > maxMeteredUploads {
+		sample := counted[:0]
+		for pair := range slices.Chunk(counted, 2) {
+			kept, dropped := pair[0], pair[len(pair)-1]
+			if len(pair) == 2 {
+				size := kept.Size + dropped.Size
+				if rand.Int64N(size) < dropped.Size {
+					kept, dropped = dropped, kept
+				}
+				kept.Size = size
+				delete(m.uploads, dropped.Hash)
+				m.uploads[kept.Hash] = kept
+			}
+			sample = append(sample, kept)
+		}
+		counted = sample
 	}
-	m.uploadSums = append(m.uploadSums, sums[:]...)
 }

@@ -22,6 +22,8 @@ const (
 	measureIntervalPerShard = 40 * time.Millisecond
 	minMeasureInterval      = time.Second
 	maxMeasureInterval      = 10 * time.Second
+	// maxRefusalWait is how long after the start of a refresh a request waits for it, if the old status would refuse it.
+	maxRefusalWait = 2 * time.Second
 	// policyRefreshInterval applies without a quota, and matters only if the node has missed the notice of a new one.
 	policyRefreshInterval = 20 * time.Second
 	// maxRefreshWait is how long after the start of a refresh a request may wait for it.
@@ -40,14 +42,25 @@ type quotaRequest struct {
 	// MinRevision is that of the latest quota of which the sender knows.
 	MinRevision int64
 	Uploads     []upload
+	// QueriedHash asks for quotaReply.IsCounted instead of the status.
+	QueriedHash *ids.Hash `json:",omitempty"`
+}
+
+type quotaReply struct {
+	custody.QuotaStatus
+	IsCounted bool `json:",omitempty"`
 }
 
 // upload is a stored file. A repeated one counts too, because it restarts the grace period.
 type upload struct {
-	Hash  ids.Hash
-	Size  int64
-	Class custody.UploadClass
+	Hash ids.Hash
+	// Size is 0 in the report that a step lists the file.
+	Size int64
+	// Class is 1 if a node of release 0.3 reports the file of an action, which does not count.
+	Class uint8 `json:",omitempty"`
 }
+
+func (u upload) isListed() bool { return u.Size == 0 }
 
 type cachedQuota struct {
 	mutex       sync.Mutex
@@ -57,7 +70,9 @@ type cachedQuota struct {
 	refreshTime time.Time
 	refreshed   chan struct{}
 	// waitDeadline is in the future if status is too old to be used without a wait for refreshed.
-	waitDeadline      time.Time
+	waitDeadline time.Time
+	// isStatusOld is set until the end of a refresh that follows an idle period.
+	isStatusOld       bool
 	unreportedUploads map[ids.Hash]upload
 }
 
@@ -76,22 +91,35 @@ func loadOrCreate[T any](values *sync.Map, tenant ids.Tenant) *T {
 }
 
 // getQuotaStatus returns the last known status. With mayWait, the first requests after an idle period wait briefly for a new one.
-func (s *Service) getQuotaStatus(tenant ids.Tenant, mayWait bool) custody.QuotaStatus {
+// An old status that isRefusal accepts is not returned: the request waits longer, and is then allowed.
+func (s *Service) getQuotaStatus(tenant ids.Tenant, mayWait bool, isRefusal func(custody.QuotaStatus) bool) custody.QuotaStatus {
 	cached, now := loadOrCreate[cachedQuota](&s.cachedQuotas, tenant), time.Now()
 	cached.mutex.Lock()
 	s.refreshIfDue(tenant, cached, now)
-	status, refreshed, waitDuration := cached.status, cached.refreshed, cached.waitDeadline.Sub(now)
-	cached.mutex.Unlock()
-	if waitDuration <= 0 || !mayWait && !status.RefusesUploads() {
-		return status
+	status, refreshed, deadline := cached.status, cached.refreshed, cached.waitDeadline
+	if cached.isStatusOld && isRefusal(status) {
+		deadline = cached.refreshTime.Add(maxRefusalWait)
 	}
-	select {
-	case <-refreshed:
-	case <-time.After(waitDuration):
+	cached.mutex.Unlock()
+	if mayWait && deadline.After(now) {
+		select {
+		case <-refreshed:
+		case <-time.After(deadline.Sub(now)):
+		}
 	}
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
-	return cached.status
+	if status = cached.status; cached.isStatusOld && isRefusal(status) {
+		return custody.QuotaStatus{QuotaBytes: status.QuotaBytes}
+	}
+	return status
+}
+
+func (s *Service) mayHaveQuota(tenant ids.Tenant) bool {
+	cached := loadOrCreate[cachedQuota](&s.cachedQuotas, tenant)
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	return cached.mayHaveQuota()
 }
 
 func (c *cachedQuota) mayHaveQuota() bool {
@@ -112,24 +140,26 @@ func (s *Service) refreshIfDue(tenant ids.Tenant, cached *cachedQuota, now time.
 	} else if cached.refreshTime.IsZero() || cached.mayHaveQuota() && age >= 2*interval {
 		cached.waitDeadline = now.Add(maxRefreshWait)
 	}
-	request, refreshed := quotaRequest{tenant, cached.minRevision, slices.Collect(maps.Values(cached.unreportedUploads))}, make(chan struct{})
+	cached.isStatusOld = cached.isStatusOld || age >= 2*interval
+	request, refreshed := quotaRequest{Tenant: tenant, MinRevision: cached.minRevision, Uploads: slices.Collect(maps.Values(cached.unreportedUploads))}, make(chan struct{})
 	cached.refreshTime, cached.refreshed, cached.unreportedUploads = now, refreshed, nil
 	go func() {
 		defer close(refreshed)
-		status, err := s.requestQuotaStatus(request)
+		status, err := s.requestQuotaStatus(s.lifetime, request)
 		cached.mutex.Lock()
 		defer cached.mutex.Unlock()
+		cached.isStatusOld = false
 		if err != nil {
 			slog.Debug("the quota status of a tenant is not refreshed", "error", err)
 		} else if status.QuotaRevision >= cached.status.QuotaRevision {
-			cached.status = status
+			cached.status = status.QuotaStatus
 		}
 	}()
 }
 
 // requestQuotaStatus calls the live node of this site that meters the tenant.
-func (s *Service) requestQuotaStatus(request quotaRequest) (status custody.QuotaStatus, err error) {
-	ctx, cancel := context.WithTimeout(s.lifetime, refreshTimeout)
+func (s *Service) requestQuotaStatus(ctx context.Context, request quotaRequest) (status quotaReply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	node := s.selectMeterNode(request.Tenant)
 	if node == s.options.Transport.GetSelf() {
@@ -156,8 +186,7 @@ func (s *Service) selectMeterNode(tenant ids.Tenant) ids.NodeID {
 }
 
 // addUpload reports a file with the next refresh, which it starts itself if no request does.
-func (s *Service) addUpload(file ids.FileInfo, class custody.UploadClass) {
-	tenant := file.Key.GetTenant()
+func (s *Service) addUpload(tenant ids.Tenant, file upload) {
 	cached := loadOrCreate[cachedQuota](&s.cachedQuotas, tenant)
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
@@ -174,15 +203,15 @@ func (s *Service) addUpload(file ids.FileInfo, class custody.UploadClass) {
 			}
 		})
 	}
-	cached.unreportedUploads[file.Key.GetHash()] = upload{file.Key.GetHash(), file.Size, class}
+	if known, isKnown := cached.unreportedUploads[file.Hash]; !isKnown || !known.isListed() {
+		cached.unreportedUploads[file.Hash] = file
+	}
 }
 
-// removeUpload takes a file that a step lists, which then needs no lookup.
-func (s *Service) removeUpload(tenant ids.Tenant, hash ids.Hash) {
-	cached := loadOrCreate[cachedQuota](&s.cachedQuotas, tenant)
-	cached.mutex.Lock()
-	defer cached.mutex.Unlock()
-	delete(cached.unreportedUploads, hash)
+// isUploadCounted reports whether the meter counts the file already, so that a repeat adds no byte.
+func (s *Service) isUploadCounted(ctx context.Context, tenant ids.Tenant, hash ids.Hash) (bool, error) {
+	reply, err := s.requestQuotaStatus(ctx, quotaRequest{Tenant: tenant, QueriedHash: &hash})
+	return reply.IsCounted, err
 }
 
 // notifyNodes returns nil once a majority of each site has the notice of a new quota. The other nodes get it in their next freshness round.

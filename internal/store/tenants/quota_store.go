@@ -2,11 +2,24 @@ package tenants
 
 import (
 	"context"
+	"crypto/sha256"
+	"hash"
+	"io"
+	"time"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/domain/storeapi"
+)
+
+const (
+	// maxEnvelopeUploadBytes is what one envelope can list. A node meters further uploads for it like those without an envelope.
+	maxEnvelopeUploadBytes = envelope.MaxFileCount * storeapi.MaxFileSize
+	maxTrackedEnvelopes    = 1 << 14
+	// After envelopeLookupTimeout an envelope counts as open.
+	envelopeLookupTimeout = time.Second
 )
 
 // quotaStore refuses the creates and the uploads of tenants that exceed their quotas.
@@ -18,11 +31,15 @@ type quotaStore struct {
 // EnforceQuotas wraps store.
 func (s *Service) EnforceQuotas(store storeapi.Store) storeapi.Store { return quotaStore{store, s} }
 
+func (s quotaStore) describeExcess(tenant ids.Tenant) string {
+	return s.service.getQuotaStatus(tenant, true, func(status custody.QuotaStatus) bool { return status.DescribeExcess() != "" }).DescribeExcess()
+}
+
 func (s quotaStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, options storeapi.WriteOptions) (storeapi.Receipt, error) {
-	options.QuotaDetail = s.service.getQuotaStatus(tenant, true).DescribeExcess()
+	options.QuotaDetail = s.describeExcess(tenant)
 	receipt, err := s.Store.CreateEnvelope(ctx, tenant, request, staged, options)
 	if err == nil {
-		s.removeUploads(tenant, request.Files)
+		s.reportListedFiles(tenant, request.Files)
 	}
 	return receipt, err
 }
@@ -30,64 +47,152 @@ func (s quotaStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, reque
 func (s quotaStore) ApplyAction(ctx context.Context, key ids.EnvelopeKey, request *envelope.Request, staged []storeapi.StagedFile, options storeapi.WriteOptions) (storeapi.Receipt, error) {
 	receipt, err := s.Store.ApplyAction(ctx, key, request, staged, options)
 	if err == nil {
-		s.removeUploads(key.GetTenant(), request.Files)
+		s.reportListedFiles(key.GetTenant(), request.Files)
 	}
 	return receipt, err
 }
 
-func (s quotaStore) removeUploads(tenant ids.Tenant, files []*envelope.File) {
+func (s quotaStore) reportListedFiles(tenant ids.Tenant, files []*envelope.File) {
 	for _, file := range files {
-		s.service.removeUpload(tenant, ids.Hash(file.Sha256))
+		s.service.addUpload(tenant, upload{Hash: ids.Hash(file.Sha256)})
 	}
 }
 
 func (s quotaStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, emit func([]storeapi.RowResult) error) error {
-	bulk.QuotaDetail = s.service.getQuotaStatus(tenant, true).DescribeExcess()
-	return s.Store.SendBulk(ctx, tenant, bulk, emit)
+	bulk.QuotaDetail = s.describeExcess(tenant)
+	err := s.Store.SendBulk(ctx, tenant, bulk, emit)
+	if err == nil && bulk.QuotaDetail == "" {
+		s.reportListedFiles(tenant, bulk.Documents)
+	}
+	return err
 }
 
 func (s quotaStore) PutFile(ctx context.Context, tenant ids.Tenant, content storeapi.FileContent) (storeapi.FileReceipt, error) {
-	class := classifyUpload(content.EnvelopeHint)
-	if err := s.admitUpload(ctx, tenant, class, content); err != nil {
+	verdict := s.decideUpload(tenant, content.EnvelopeHint)
+	content, err := s.admitUpload(ctx, tenant, verdict.Refusal, content)
+	if err != nil {
 		return storeapi.FileReceipt{}, err
 	}
 	receipt, err := s.Store.PutFile(ctx, tenant, content)
-	if receipt.Size > 0 { // It may be stored despite an error.
-		s.service.addUpload(receipt.FileInfo, class)
-	}
+	s.meterUpload(receipt.FileInfo, content.EnvelopeHint, verdict) // It may be stored despite an error.
 	return receipt, err
 }
 
+// StageFile decides once per request, so that a request is not refused for its own earlier files.
 func (s quotaStore) StageFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (storeapi.StagedFile, error) {
-	class := classifyUpload(target.Key)
-	if err := s.admitUpload(ctx, tenant, class, content); err != nil {
+	verdict := target.Quota.GetVerdict(func() storeapi.QuotaVerdict { return s.decideUpload(tenant, target.Key) })
+	refusal := verdict.Refusal
+	if refusal != nil && target.Key != (ids.EnvelopeKey{}) {
+		if envelopeErr := verdict.CheckEnvelope(); envelopeErr != nil {
+			refusal = envelopeErr // The action would get it.
+		}
+	}
+	content, err := s.admitUpload(ctx, tenant, refusal, content)
+	if err != nil {
 		return storeapi.StagedFile{}, err
 	}
 	staged, err := s.Store.StageFile(ctx, tenant, target, content)
-	if staged.Size > 0 {
-		s.service.addUpload(staged.FileInfo, class)
-	}
+	s.meterUpload(staged.FileInfo, target.Key, verdict)
 	return staged, err
 }
 
-func classifyUpload(envelopeKey ids.EnvelopeKey) custody.UploadClass {
-	if envelopeKey == (ids.EnvelopeKey{}) {
-		return custody.UploadWithoutEnvelope
+// decideUpload allows the files of an open envelope. Only a refusal waits for the lookup of the envelope.
+func (s quotaStore) decideUpload(tenant ids.Tenant, envelopeKey ids.EnvelopeKey) (verdict storeapi.QuotaVerdict) {
+	hasEnvelope := envelopeKey != (ids.EnvelopeKey{}) && !s.service.isEnvelopeFull(envelopeKey)
+	status := s.service.getQuotaStatus(tenant, !hasEnvelope, func(status custody.QuotaStatus) bool { return status.CheckUpload() != nil })
+	verdict.CheckEnvelope = func() error { return nil }
+	verdict.IsForEnvelope = hasEnvelope
+	if hasEnvelope && status.QuotaBytes > 0 {
+		verdict.CheckEnvelope = s.startEnvelopeCheck(envelopeKey)
 	}
-	return custody.UploadForEnvelope
+	if refusal := status.CheckUpload(); refusal != nil && (!hasEnvelope || verdict.CheckEnvelope() != nil) {
+		verdict.Refusal = refusal
+	}
+	return verdict
 }
 
-// admitUpload accepts a file that an envelope lists, so that a repeated request gets its first answer.
-func (s quotaStore) admitUpload(ctx context.Context, tenant ids.Tenant, class custody.UploadClass, content storeapi.FileContent) error {
-	refusal := s.service.getQuotaStatus(tenant, class == custody.UploadWithoutEnvelope).CheckUpload(class)
-	if refusal == nil {
-		return nil
+// startEnvelopeCheck returns a function that waits for the result, which is nil unless the envelope certainly accepts no step.
+func (s quotaStore) startEnvelopeCheck(key ids.EnvelopeKey) func() error {
+	var result error
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		ctx, cancel := context.WithTimeout(s.service.lifetime, envelopeLookupTimeout)
+		defer cancel()
+		if status, err := s.service.options.GetEnvelopeStatus(ctx, key); problem.HasCode(err, problem.NotFound) || problem.HasCode(err, problem.Purged) {
+			result = err
+		} else if err == nil && status.IsTerminal() {
+			result = problem.Errorf(problem.InvalidTransition, "envelope %s accepts no further step", key.GetID())
+		}
+	}()
+	return func() error {
+		<-finished
+		return result
 	}
-	if content.ExpectedHash != nil {
-		isReferenced, err := s.service.options.FindReferenced(ctx, []ids.FileKey{ids.NewFileKey(tenant, *content.ExpectedHash)})
-		if err != nil || isReferenced[0] {
+}
+
+// meterUpload counts a stored file against the allowance, unless it is for an open envelope.
+func (s quotaStore) meterUpload(file ids.FileInfo, envelopeKey ids.EnvelopeKey, verdict storeapi.QuotaVerdict) {
+	tenant := file.Key.GetTenant()
+	if file.Size <= 0 || !s.service.mayHaveQuota(tenant) {
+		return
+	}
+	added := upload{Hash: file.Key.GetHash(), Size: file.Size}
+	if !verdict.IsForEnvelope {
+		s.service.addUpload(tenant, added)
+		return
+	}
+	go func() {
+		if verdict.CheckEnvelope() != nil {
+			s.service.addUpload(tenant, added)
+		} else {
+			byteCount, _ := s.service.envelopeUploadBytes.Get(envelopeKey)
+			s.service.envelopeUploadBytes.Add(envelopeKey, byteCount+file.Size)
+		}
+	}()
+}
+
+func (s *Service) isEnvelopeFull(key ids.EnvelopeKey) bool {
+	byteCount, _ := s.envelopeUploadBytes.Peek(key)
+	return byteCount >= maxEnvelopeUploadBytes
+}
+
+// admitUpload returns refusal, unless the file is counted already or an envelope lists it: a repeated request gets its first answer.
+// Without an expected hash, the body of the result fails at its end instead.
+func (s quotaStore) admitUpload(ctx context.Context, tenant ids.Tenant, refusal error, content storeapi.FileContent) (storeapi.FileContent, error) {
+	if refusal == nil {
+		return content, nil
+	}
+	checkHash := func(hash ids.Hash) error {
+		if isListed, err := s.service.options.IsFileListed(ctx, ids.NewFileKey(tenant, hash)); err != nil || isListed {
 			return err
 		}
+		if isCounted, _ := s.service.isUploadCounted(ctx, tenant, hash); isCounted { // Without the meter, the last verdict holds.
+			return nil
+		}
+		return refusal
 	}
-	return refusal
+	if content.ExpectedHash != nil {
+		return content, checkHash(*content.ExpectedHash)
+	}
+	content.Body = &hashCheckingReader{source: content.Body, hasher: sha256.New(), checkHash: checkHash}
+	return content, nil
+}
+
+// hashCheckingReader replaces io.EOF by the error of checkHash.
+type hashCheckingReader struct {
+	source    io.Reader
+	hasher    hash.Hash
+	checkHash func(ids.Hash) error
+}
+
+func (r *hashCheckingReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	r.hasher.Write(buffer[:count])
+	if err == io.EOF {
+		if refusal := r.checkHash(ids.Hash(r.hasher.Sum(nil))); refusal != nil {
+			return 0, refusal
+		}
+	}
+	return count, err
 }

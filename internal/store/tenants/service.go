@@ -7,18 +7,20 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/domain/custody"
+	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
 )
 
 const (
-	// methodGetQuotaStatus takes a quotaRequest and returns a custody.QuotaStatus, both in JSON.
+	// methodGetQuotaStatus takes a quotaRequest and returns a quotaReply, both in JSON.
 	methodGetQuotaStatus = transport.MethodTenantsGetQuotaStatus
 	methodNotifyQuota    = transport.MethodTenantsNotifyQuota
 )
@@ -35,8 +37,11 @@ type Options struct {
 	// NewPlacement returns nil below cluster version 6.
 	NewPlacement func() *custody.Placement
 	// FindReferenced reports for each key whether an envelope at this site lists the file.
-	FindReferenced  func(context.Context, []ids.FileKey) ([]bool, error)
-	FileGracePeriod time.Duration
+	FindReferenced func(context.Context, []ids.FileKey) ([]bool, error)
+	// IsFileListed is FindReferenced for a request. It shares a search with other requests, and is charged to the tenant.
+	IsFileListed      func(context.Context, ids.FileKey) (bool, error)
+	GetEnvelopeStatus func(context.Context, ids.EnvelopeKey) (envelope.Status, error)
+	FileGracePeriod   time.Duration
 
 	Transport                  *transport.Transport
 	GetSiteNodes, GetPeerNodes func() []ids.NodeID
@@ -52,12 +57,15 @@ type Service struct {
 	cachedQuotas, meters sync.Map
 	measurements         singleflight.Group
 	noticedRevisions     quotaRevisions
+	// envelopeUploadBytes has the size of this node's uploads for open envelopes of tenants with a quota.
+	envelopeUploadBytes *lru.Cache[ids.EnvelopeKey, int64]
 }
 
 // NewService returns a service whose background work ends with lifetime.
 func NewService(lifetime context.Context, options Options) *Service {
 	s := &Service{lifetime: lifetime, options: options, noticedRevisions: quotaRevisions{revisions: map[ids.Tenant]int64{}}}
 	options.Transport.Handle(methodMergeQuotaRevisions, transport.ScopeSite, s.handleQuotaRevisions)
+	s.envelopeUploadBytes, _ = lru.New[ids.EnvelopeKey, int64](maxTrackedEnvelopes) // It fails only for a size of 0.
 	options.Transport.Handle(methodGetQuotaStatus, transport.ScopeSite, s.handleQuotaRequest)
 	options.Transport.Handle(methodNotifyQuota, transport.ScopeCluster, s.handleQuotaNotice)
 	return s

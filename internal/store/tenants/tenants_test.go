@@ -105,11 +105,24 @@ func TestMeterKeepsTheBytesOfUploadsThatItNoLongerLists(t *testing.T) {
 		uploads[index] = upload{Hash: ids.Hash{byte(index), byte(index >> 8)}, Size: 10}
 	}
 	m.addUploads(uploads, now)
-	keys := m.listDueLookups(ids.Tenant{}, now)
+	keys := m.listDueLookups(ids.Tenant{}, now, false)
 	m.recordLookups(keys, append(make([]bool, len(keys)-1), true), now)
-	byteCounts, uploadCount := m.sumUploads(now)
-	require.EqualValues(t, 10*(len(uploads)-1), byteCounts[custody.UploadWithoutEnvelope])
+	byteCount, uploadCount := m.sumUploads(now, time.Second)
+	require.EqualValues(t, 10*(len(uploads)-1), byteCount)
 	require.LessOrEqual(t, uploadCount, maxMeteredUploads)
-	byteCounts, _ = m.sumUploads(now.Add(time.Second))
-	require.Zero(t, byteCounts)
+	byteCount, _ = m.sumUploads(now.Add(2*time.Second), time.Second)
+	require.Zero(t, byteCount)
+}
+
+func TestMeterReleasesMoreListedUploadsThanItKeeps(t *testing.T) {
+	m, now := &meter{}, time.Now()
+	for index := range 3 * maxMeteredUploads {
+		m.addUploads([]upload{{Hash: ids.Hash{byte(index), byte(index >> 8)}, Size: int64(1 + index%7)}}, now)
+	}
+	for _, isReferenced := range []bool{false, true} {
+		keys := m.listDueLookups(ids.Tenant{}, now, true)
+		m.recordLookups(keys, slices.Repeat([]bool{isReferenced}, len(keys)), now)
+	}
+	byteCount, _ := m.sumUploads(now, time.Second)
+	require.Zero(t, byteCount)
 }

@@ -1,0 +1,190 @@
+package virtual
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/workload"
+	"serafin.example/store/internal/domain/custody"
+	"serafin.example/store/test/knownbug"
+	"serafin.example/store/test/scenario"
+)
+
+func newRandomFile(size int) (client.File, []byte) {
+	content := make([]byte, size)
+	_, _ = rand.Read(content) // It never fails.
+	return client.NewFile(rand.Text(), content), content
+}
+
+func newFileOverAllowance() client.File {
+	file, _ := newRandomFile(custody.MinUploadAllowance + 1<<20)
+	return file
+}
+
+func uploadSmallFile(t *testing.T, c *client.Client, envelopeID string) error {
+	file, _ := newRandomFile(100)
+	_, err := c.UploadFileForEnvelope(t.Context(), envelopeID, file)
+	return err
+}
+
+func createUnrecordedEnvelope(t *testing.T, c *client.Client, documents ...client.File) string {
+	t.Helper()
+	receipt, err := c.CreateEnvelope(t.Context(), client.CreateRequest{Documents: documents, Parties: workload.NewParties(2)})
+	require.NoError(t, err)
+	return receipt.EnvelopeID
+}
+
+func signWithSmallFile(t *testing.T, c *client.Client, envelopeID string) error {
+	file, _ := newRandomFile(100)
+	_, err := c.ApplyAction(t.Context(), envelopeID, client.ActionRequest{Type: client.StepSign, PartyID: "p1", Files: []client.File{file}})
+	return err
+}
+
+func TestUnlistedFilesOfAnOpenEnvelopeRefuseNoSigner(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		c, document := s.NewUnrecordedClient("a"), client.NewFile("document", []byte("document"))
+		firstID, secondID := createUnrecordedEnvelope(t, c, document), createUnrecordedEnvelope(t, c, document)
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+		require.NoError(t, uploadSmallFile(t, c, ""))
+		_, err := c.UploadFileForEnvelope(t.Context(), firstID, newFileOverAllowance())
+		require.NoError(t, err)
+		_, err = c.ApplyAction(t.Context(), firstID, client.ActionRequest{Type: client.StepSign, PartyID: "p1", ExpectedVersion: 5, Files: []client.File{newFileOverAllowance()}})
+		requireCode(t, client.CodeVersionConflict, err)
+		time.Sleep(usageLag)
+		for _, id := range []string{firstID, secondID} {
+			require.NoError(t, uploadSmallFile(t, c, id))
+			require.NoError(t, signWithSmallFile(t, c, id))
+		}
+		require.NoError(t, uploadSmallFile(t, c, ""))
+	}, scenario.WithoutCleanup, withOneShard)
+}
+
+func TestUploadsForAnEnvelopeThatIsNotOpenFillTheAllowance(t *testing.T) {
+	for _, isPurged := range []bool{false, true} {
+		t.Run(fmt.Sprint("purged_", isPurged), func(t *testing.T) {
+			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+				c, document := s.NewUnrecordedClient("a"), client.NewFile("document", []byte("document"))
+				openID, closedID := createUnrecordedEnvelope(t, c, document), createUnrecordedEnvelope(t, c, document)
+				_, err := c.ApplyAction(t.Context(), closedID, client.ActionRequest{Type: client.StepVoid})
+				require.NoError(t, err)
+				expectedCode := client.CodeInvalidTransition
+				if isPurged {
+					require.NoError(t, c.PurgeEnvelope(t.Context(), closedID))
+					expectedCode = client.CodePurged
+				}
+				updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+				require.NoError(t, uploadSmallFile(t, c, ""))
+				time.Sleep(usageLag)
+				_, err = c.UploadFileForEnvelope(t.Context(), closedID, newFileOverAllowance())
+				require.NoError(t, err)
+				time.Sleep(usageLag)
+				otherTenantID := s.NewCreate(history.NewFile(10))(s.Recorder.PickTarget("other", "a")).EnvelopeID
+				for _, id := range []string{"", closedID, otherTenantID} {
+					requireCode(t, client.CodeQuotaExceeded, uploadSmallFile(t, c, id))
+				}
+				requireCode(t, expectedCode, signWithSmallFile(t, c, closedID))
+				require.NoError(t, uploadSmallFile(t, c, openID))
+				require.NoError(t, signWithSmallFile(t, c, openID))
+			}, scenario.WithoutCleanup, withOneShard)
+		})
+	}
+}
+
+func TestListedAndCountedFilesAreAcceptedOverTheAllowance(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		c, counted := s.NewUnrecordedClient("a"), newFileOverAllowance()
+		listed, listedContent := newRandomFile(100_000)
+		createUnrecordedEnvelope(t, c, listed)
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+		for range 2 {
+			_, err := c.UploadFile(t.Context(), counted)
+			require.NoError(t, err)
+			time.Sleep(usageLag)
+		}
+		_, err := c.UploadStream(t.Context(), bytes.NewReader(listedContent))
+		require.NoError(t, err)
+		refused, refusedContent := newRandomFile(100_000)
+		_, err = c.UploadStream(t.Context(), bytes.NewReader(refusedContent))
+		requireCode(t, client.CodeQuotaExceeded, err)
+		_, err = c.DownloadFile(t.Context(), refused.SHA256, new(bytes.Buffer))
+		requireCode(t, client.CodeNotFound, err)
+	}, scenario.WithoutCleanup, withOneShard)
+}
+
+func TestDocumentOfAPurgedEnvelopeIsNoUnreferencedUpload(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		c, document := s.NewUnrecordedClient("a"), newFileOverAllowance()
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(100 << 20))})
+		_, err := c.UploadFile(t.Context(), document)
+		require.NoError(t, err)
+		time.Sleep(usageLag)
+		id := createUnrecordedEnvelope(t, c, document)
+		_, err = c.ApplyAction(t.Context(), id, client.ActionRequest{Type: client.StepVoid})
+		require.NoError(t, err)
+		require.NoError(t, c.PurgeEnvelope(t.Context(), id))
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+		time.Sleep(usageLag)
+		require.NoError(t, uploadSmallFile(t, c, ""))
+	}, scenario.WithoutCleanup, withOneShard)
+}
+
+func TestUploadThatTheOtherSiteListsLateStopsCounting(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		id, file := s.CreateEnvelope("a"), history.NewFile(custody.MinUploadAllowance+1)
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+		s.WaitForSuccess("a", s.NewUpload(file))
+		for range 6 {
+			time.Sleep(usageLag)
+			requireQuotaExceeded(t, s.SendOnce("a", s.NewUpload(history.NewFile(100))))
+		}
+		s.WaitForSuccess("b", s.NewAction(id, client.StepSign, file))
+		time.Sleep(usageLag)
+		require.True(t, s.SendOnce("a", s.NewUpload(history.NewFile(100))).IsSuccess())
+	}, scenario.WithoutCleanup, withOneShard)
+}
+
+func TestOldQuotaVerdictRefusesNoCreateBesideASlowMeter(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		id, nodes := s.WaitForSuccess("a", s.NewCreate(history.NewFile(5000))).EnvelopeID, []string{"a1", "a2", "a3"}
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(4000))})
+		for _, node := range nodes {
+			requireQuotaExceeded(t, s.SendOnce(node, s.NewCreate(history.NewFile(10))))
+		}
+		s.WaitForSuccess("a", s.NewAction(id, client.StepVoid))
+		s.WaitForSuccess("a", s.NewPurge(id))
+		s.InjectFaults("slow a1 --delay 60ms", "slow a2 --delay 60ms")
+		time.Sleep(usageLag)
+		for _, node := range nodes {
+			require.True(t, s.WaitForAnswer(node, s.NewCreate(history.NewFile(10))).IsSuccess(), node)
+		}
+		s.InjectFaults("heal")
+	}, withOneShard)
+}
+
+func TestQuotaCountsRecords(t *testing.T) {
+	knownbug.ExpectFailure(t, "GE12", "the records exceed the quota tenfold")
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		c, metadata := s.NewUnrecordedClient("a"), map[string]string{}
+		for index := range 50 {
+			metadata[fmt.Sprint(index)] = strings.Repeat("x", 1000)
+		}
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(10_000))})
+		request := client.CreateRequest{Documents: []client.File{client.NewFile("document", []byte("document"))}, Parties: workload.NewParties(1), Metadata: metadata}
+		for range 3 {
+			if _, err := c.CreateEnvelope(t.Context(), request); err != nil {
+				requireCode(t, client.CodeQuotaExceeded, err)
+				return
+			}
+			time.Sleep(usageLag)
+		}
+		t.Fatal("the records exceed the quota tenfold")
+	}, scenario.WithoutCleanup, withOneShard)
+}
