@@ -18,6 +18,12 @@ import (
 	"serafin.example/store/test/scenario"
 )
 
+func setUnrecordedQuota(t *testing.T, s *scenario.Scenario, quotaBytes int64) {
+	t.Helper()
+	_, err := s.GetOperator().UpdateTenant(t.Context(), "unrecorded", client.TenantUpdate{QuotaBytes: &quotaBytes})
+	require.NoError(t, err)
+}
+
 func newRandomFile(size int) (client.File, []byte) {
 	content := make([]byte, size)
 	_, _ = rand.Read(content) // It never fails.
@@ -52,7 +58,7 @@ func TestUnlistedFilesOfAnOpenEnvelopeRefuseNoSigner(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		c, document := s.NewUnrecordedClient("a"), client.NewFile("document", []byte("document"))
 		firstID, secondID := createUnrecordedEnvelope(t, c, document), createUnrecordedEnvelope(t, c, document)
-		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+		setUnrecordedQuota(t, s, 1)
 		require.NoError(t, uploadSmallFile(t, c, ""))
 		_, err := c.UploadFileForEnvelope(t.Context(), firstID, newFileOverAllowance())
 		require.NoError(t, err)
@@ -80,7 +86,7 @@ func TestUploadsForAnEnvelopeThatIsNotOpenFillTheAllowance(t *testing.T) {
 					require.NoError(t, c.PurgeEnvelope(t.Context(), closedID))
 					expectedCode = client.CodePurged
 				}
-				updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+				setUnrecordedQuota(t, s, 1)
 				require.NoError(t, uploadSmallFile(t, c, ""))
 				time.Sleep(usageLag)
 				_, err = c.UploadFileForEnvelope(t.Context(), closedID, newFileOverAllowance())
@@ -103,7 +109,7 @@ func TestListedAndCountedFilesAreAcceptedOverTheAllowance(t *testing.T) {
 		c, counted := s.NewUnrecordedClient("a"), newFileOverAllowance()
 		listed, listedContent := newRandomFile(100_000)
 		createUnrecordedEnvelope(t, c, listed)
-		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+		setUnrecordedQuota(t, s, 1)
 		for range 2 {
 			_, err := c.UploadFile(t.Context(), counted)
 			require.NoError(t, err)
@@ -122,7 +128,7 @@ func TestListedAndCountedFilesAreAcceptedOverTheAllowance(t *testing.T) {
 func TestDocumentOfAPurgedEnvelopeIsNoUnreferencedUpload(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		c, document := s.NewUnrecordedClient("a"), newFileOverAllowance()
-		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(100 << 20))})
+		setUnrecordedQuota(t, s, 100 << 20)
 		_, err := c.UploadFile(t.Context(), document)
 		require.NoError(t, err)
 		time.Sleep(usageLag)
@@ -130,7 +136,7 @@ func TestDocumentOfAPurgedEnvelopeIsNoUnreferencedUpload(t *testing.T) {
 		_, err = c.ApplyAction(t.Context(), id, client.ActionRequest{Type: client.StepVoid})
 		require.NoError(t, err)
 		require.NoError(t, c.PurgeEnvelope(t.Context(), id))
-		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+		setUnrecordedQuota(t, s, 1)
 		time.Sleep(usageLag)
 		require.NoError(t, uploadSmallFile(t, c, ""))
 	}, scenario.WithoutCleanup, withOneShard)
@@ -160,12 +166,12 @@ func TestOldQuotaVerdictRefusesNoCreateBesideASlowMeter(t *testing.T) {
 		}
 		s.WaitForSuccess("a", s.NewAction(id, client.StepVoid))
 		s.WaitForSuccess("a", s.NewPurge(id))
-		s.InjectFaults("slow a1 --delay 60ms", "slow a2 --delay 60ms")
+		s.InjectFaults("slow a1 150ms", "slow a2 150ms")
 		time.Sleep(usageLag)
 		for _, node := range nodes {
 			require.True(t, s.WaitForAnswer(node, s.NewCreate(history.NewFile(10))).IsSuccess(), node)
 		}
-		s.InjectFaults("heal")
+		s.InjectFaults("slow a1 0s", "slow a2 0s")
 	}, withOneShard)
 }
 
@@ -176,7 +182,7 @@ func TestQuotaCountsRecords(t *testing.T) {
 		for index := range 50 {
 			metadata[fmt.Sprint(index)] = strings.Repeat("x", 1000)
 		}
-		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(10_000))})
+		setUnrecordedQuota(t, s, 10_000)
 		request := client.CreateRequest{Documents: []client.File{client.NewFile("document", []byte("document"))}, Parties: workload.NewParties(1), Metadata: metadata}
 		for range 3 {
 			if _, err := c.CreateEnvelope(t.Context(), request); err != nil {
@@ -186,5 +192,18 @@ func TestQuotaCountsRecords(t *testing.T) {
 			time.Sleep(usageLag)
 		}
 		t.Fatal("the records exceed the quota tenfold")
+	}, scenario.WithoutCleanup, withOneShard)
+}
+
+func TestMultipartCreateIsNotRefusedForItsOwnFiles(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		documents := []client.File{newFileOverAllowance()}
+		for range 6 {
+			document, _ := newRandomFile(2 << 20)
+			documents = append(documents, document)
+		}
+		setUnrecordedQuota(t, s, 1000)
+		s.InjectFaults("slow a --bandwidth-mbit 30")
+		createUnrecordedEnvelope(t, s.NewUnrecordedClient("a"), documents...)
 	}, scenario.WithoutCleanup, withOneShard)
 }

@@ -90,9 +90,9 @@ func loadOrCreate[T any](values *sync.Map, tenant ids.Tenant) *T {
 	return typed
 }
 
-// getQuotaStatus returns the last known status. With mayWait, the first requests after an idle period wait briefly for a new one.
-// An old status that isRefusal accepts is not returned: the request waits longer, and is then allowed.
-func (s *Service) getQuotaStatus(tenant ids.Tenant, mayWait bool, isRefusal func(custody.QuotaStatus) bool) custody.QuotaStatus {
+// getQuotaStatus returns the last known status. The first requests after an idle period wait briefly for a new one.
+// If the old status is a refusal, they wait longer, and are then allowed.
+func (s *Service) getQuotaStatus(tenant ids.Tenant, isRefusal func(custody.QuotaStatus) bool) custody.QuotaStatus {
 	cached, now := loadOrCreate[cachedQuota](&s.cachedQuotas, tenant), time.Now()
 	cached.mutex.Lock()
 	s.refreshIfDue(tenant, cached, now)
@@ -101,7 +101,7 @@ func (s *Service) getQuotaStatus(tenant ids.Tenant, mayWait bool, isRefusal func
 		deadline = cached.refreshTime.Add(maxRefusalWait)
 	}
 	cached.mutex.Unlock()
-	if mayWait && deadline.After(now) {
+	if deadline.After(now) {
 		select {
 		case <-refreshed:
 		case <-time.After(deadline.Sub(now)):
@@ -110,16 +110,18 @@ func (s *Service) getQuotaStatus(tenant ids.Tenant, mayWait bool, isRefusal func
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	if status = cached.status; cached.isStatusOld && isRefusal(status) {
-		return custody.QuotaStatus{QuotaBytes: status.QuotaBytes}
+		return custody.QuotaStatus{}
 	}
 	return status
 }
 
-func (s *Service) mayHaveQuota(tenant ids.Tenant) bool {
+// peekQuota waits for no refresh. mayRefuseUploads is also true for a quota whose status is old.
+func (s *Service) peekQuota(tenant ids.Tenant) (mayHaveQuota, mayRefuseUploads bool) {
 	cached := loadOrCreate[cachedQuota](&s.cachedQuotas, tenant)
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
-	return cached.mayHaveQuota()
+	s.refreshIfDue(tenant, cached, time.Now())
+	return cached.mayHaveQuota(), cached.mayHaveQuota() && cached.isStatusOld || cached.status.CheckUpload() != nil
 }
 
 func (c *cachedQuota) mayHaveQuota() bool {

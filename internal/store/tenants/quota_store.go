@@ -32,7 +32,7 @@ type quotaStore struct {
 func (s *Service) EnforceQuotas(store storeapi.Store) storeapi.Store { return quotaStore{store, s} }
 
 func (s quotaStore) describeExcess(tenant ids.Tenant) string {
-	return s.service.getQuotaStatus(tenant, true, func(status custody.QuotaStatus) bool { return status.DescribeExcess() != "" }).DescribeExcess()
+	return s.service.getQuotaStatus(tenant, func(status custody.QuotaStatus) bool { return status.DescribeExcess() != "" }).DescribeExcess()
 }
 
 func (s quotaStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, options storeapi.WriteOptions) (storeapi.Receipt, error) {
@@ -98,14 +98,18 @@ func (s quotaStore) StageFile(ctx context.Context, tenant ids.Tenant, target sto
 
 // decideUpload allows the files of an open envelope. Only a refusal waits for the lookup of the envelope.
 func (s quotaStore) decideUpload(tenant ids.Tenant, envelopeKey ids.EnvelopeKey) (verdict storeapi.QuotaVerdict) {
-	hasEnvelope := envelopeKey != (ids.EnvelopeKey{}) && !s.service.isEnvelopeFull(envelopeKey)
-	status := s.service.getQuotaStatus(tenant, !hasEnvelope, func(status custody.QuotaStatus) bool { return status.CheckUpload() != nil })
+	verdict.IsForEnvelope = envelopeKey != (ids.EnvelopeKey{}) && !s.service.isEnvelopeFull(envelopeKey)
 	verdict.CheckEnvelope = func() error { return nil }
-	verdict.IsForEnvelope = hasEnvelope
-	if hasEnvelope && status.QuotaBytes > 0 {
-		verdict.CheckEnvelope = s.startEnvelopeCheck(envelopeKey)
+	if verdict.IsForEnvelope {
+		hasQuota, mayRefuse := s.service.peekQuota(tenant)
+		if hasQuota {
+			verdict.CheckEnvelope = s.startEnvelopeCheck(envelopeKey)
+		}
+		if !mayRefuse || verdict.CheckEnvelope() == nil {
+			return verdict
+		}
 	}
-	if refusal := status.CheckUpload(); refusal != nil && (!hasEnvelope || verdict.CheckEnvelope() != nil) {
+	if refusal := s.service.getQuotaStatus(tenant, func(status custody.QuotaStatus) bool { return status.CheckUpload() != nil }).CheckUpload(); refusal != nil {
 		verdict.Refusal = refusal
 	}
 	return verdict
@@ -134,7 +138,10 @@ func (s quotaStore) startEnvelopeCheck(key ids.EnvelopeKey) func() error {
 // meterUpload counts a stored file against the allowance, unless it is for an open envelope.
 func (s quotaStore) meterUpload(file ids.FileInfo, envelopeKey ids.EnvelopeKey, verdict storeapi.QuotaVerdict) {
 	tenant := file.Key.GetTenant()
-	if file.Size <= 0 || !s.service.mayHaveQuota(tenant) {
+	if file.Size <= 0 {
+		return
+	}
+	if hasQuota, _ := s.service.peekQuota(tenant); !hasQuota {
 		return
 	}
 	added := upload{Hash: file.Key.GetHash(), Size: file.Size}
