@@ -104,7 +104,7 @@ func TestUploadsForAnEnvelopeThatIsNotOpenFillTheAllowance(t *testing.T) {
 	}
 }
 
-func TestListedAndCountedFilesAreAcceptedOverTheAllowance(t *testing.T) {
+func TestListedFileAndRepeatedUploadAreAcceptedOverTheAllowance(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		c, counted := s.NewUnrecordedClient("a"), newFileOverAllowance()
 		listed, listedContent := newRandomFile(100_000)
@@ -164,14 +164,15 @@ func TestOldQuotaVerdictRefusesNoCreateBesideASlowMeter(t *testing.T) {
 		for _, node := range nodes {
 			requireQuotaExceeded(t, s.SendOnce(node, s.NewCreate(history.NewFile(10))))
 		}
+		time.Sleep(usageLag)
 		s.WaitForSuccess("a", s.NewAction(id, client.StepVoid))
 		s.WaitForSuccess("a", s.NewPurge(id))
-		s.InjectFaults("slow a1 150ms", "slow a2 150ms")
+		s.InjectFaults("slow a 60ms")
 		time.Sleep(usageLag)
 		for _, node := range nodes {
 			require.True(t, s.WaitForAnswer(node, s.NewCreate(history.NewFile(10))).IsSuccess(), node)
 		}
-		s.InjectFaults("slow a1 0s", "slow a2 0s")
+		s.InjectFaults("slow a 0s")
 	}, withOneShard)
 }
 

@@ -57,8 +57,8 @@ func (s *Service) handleQuotaRequest(call *transport.Request) {
 func (s *Service) measureQuotaStatus(ctx context.Context, request quotaRequest) (quotaReply, error) {
 	m := loadOrCreate[meter](&s.meters, request.Tenant)
 	m.addUploads(request.Uploads, time.Now())
-	if request.QueriedHash != nil {
-		return quotaReply{IsCounted: m.isCounted(*request.QueriedHash)}, nil
+	if len(request.OwnHashes) > 0 {
+		return quotaReply{IsOwnExcess: m.isOwnExcess(request.OwnHashes)}, nil
 	}
 	// A measurement that is in progress may have read the previous quota.
 	for range 2 {
@@ -149,10 +149,16 @@ func (m *meter) addUploads(uploads []upload, now time.Time) {
 	}
 }
 
-func (m *meter) isCounted(hash ids.Hash) bool {
+func (m *meter) isOwnExcess(ownHashes []ids.Hash) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return !m.uploads[hash].isListed()
+	var ownBytes int64
+	for _, hash := range ownHashes {
+		ownBytes += m.uploads[hash].Size
+	}
+	status := m.measured
+	status.UnreferencedBytes[0] -= ownBytes
+	return ownBytes > 0 && status.CheckUpload() == nil
 }
 
 // sumUploads first forgets the uploads that cleanup may delete, and old reports of listed files.

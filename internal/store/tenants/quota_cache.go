@@ -42,13 +42,13 @@ type quotaRequest struct {
 	// MinRevision is that of the latest quota of which the sender knows.
 	MinRevision int64
 	Uploads     []upload
-	// QueriedHash asks for quotaReply.IsCounted instead of the status.
-	QueriedHash *ids.Hash `json:",omitempty"`
+	// OwnHashes asks for quotaReply.IsOwnExcess instead of the status.
+	OwnHashes []ids.Hash `json:",omitempty"`
 }
 
 type quotaReply struct {
 	custody.QuotaStatus
-	IsCounted bool `json:",omitempty"`
+	IsOwnExcess bool `json:",omitempty"`
 }
 
 // upload is a stored file. A repeated one counts too, because it restarts the grace period.
@@ -210,10 +210,10 @@ func (s *Service) addUpload(tenant ids.Tenant, file upload) {
 	}
 }
 
-// isUploadCounted reports whether the meter counts the file already, so that a repeat adds no byte.
-func (s *Service) isUploadCounted(ctx context.Context, tenant ids.Tenant, hash ids.Hash) (bool, error) {
-	reply, err := s.requestQuotaStatus(ctx, quotaRequest{Tenant: tenant, QueriedHash: &hash})
-	return reply.IsCounted, err
+// isOwnExcess reports whether the allowance is full only through ownHashes, the files of an earlier attempt. Without the meter, the last verdict holds.
+func (s *Service) isOwnExcess(ctx context.Context, tenant ids.Tenant, ownHashes []ids.Hash) bool {
+	reply, err := s.requestQuotaStatus(ctx, quotaRequest{Tenant: tenant, OwnHashes: ownHashes})
+	return err == nil && reply.IsOwnExcess
 }
 
 // notifyNodes returns nil once a majority of each site has the notice of a new quota. The other nodes get it in their next freshness round.

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"hash"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
@@ -69,7 +71,7 @@ func (s quotaStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storea
 
 func (s quotaStore) PutFile(ctx context.Context, tenant ids.Tenant, content storeapi.FileContent) (storeapi.FileReceipt, error) {
 	verdict := s.decideUpload(tenant, content.EnvelopeHint)
-	content, err := s.admitUpload(ctx, tenant, verdict.Refusal, content)
+	content, err := s.admitUpload(ctx, tenant, verdict.Refusal, content, nil)
 	if err != nil {
 		return storeapi.FileReceipt{}, err
 	}
@@ -87,7 +89,7 @@ func (s quotaStore) StageFile(ctx context.Context, tenant ids.Tenant, target sto
 			refusal = envelopeErr // The action would get it.
 		}
 	}
-	content, err := s.admitUpload(ctx, tenant, refusal, content)
+	content, err := s.admitUpload(ctx, tenant, refusal, content, target.Request.GetFiles())
 	if err != nil {
 		return storeapi.StagedFile{}, err
 	}
@@ -164,9 +166,9 @@ func (s *Service) isEnvelopeFull(key ids.EnvelopeKey) bool {
 	return byteCount >= maxEnvelopeUploadBytes
 }
 
-// admitUpload returns refusal, unless the file is counted already or an envelope lists it: a repeated request gets its first answer.
+// admitUpload returns refusal, unless an envelope lists the file, or the request's own files fill the allowance: a repeat gets its first answer.
 // Without an expected hash, the body of the result fails at its end instead.
-func (s quotaStore) admitUpload(ctx context.Context, tenant ids.Tenant, refusal error, content storeapi.FileContent) (storeapi.FileContent, error) {
+func (s quotaStore) admitUpload(ctx context.Context, tenant ids.Tenant, refusal error, content storeapi.FileContent, requestFiles []*envelope.File) (storeapi.FileContent, error) {
 	if refusal == nil {
 		return content, nil
 	}
@@ -174,7 +176,11 @@ func (s quotaStore) admitUpload(ctx context.Context, tenant ids.Tenant, refusal 
 		if isListed, err := s.service.options.IsFileListed(ctx, ids.NewFileKey(tenant, hash)); err != nil || isListed {
 			return err
 		}
-		if isCounted, _ := s.service.isUploadCounted(ctx, tenant, hash); isCounted { // Without the meter, the last verdict holds.
+		ownHashes := map[ids.Hash]bool{hash: true}
+		for _, file := range requestFiles {
+			ownHashes[ids.Hash(file.Sha256)] = true
+		}
+		if s.service.isOwnExcess(ctx, tenant, slices.Collect(maps.Keys(ownHashes))) {
 			return nil
 		}
 		return refusal
