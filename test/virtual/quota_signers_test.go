@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -207,4 +208,28 @@ func TestMultipartCreateIsNotRefusedForItsOwnFiles(t *testing.T) {
 		s.InjectFaults("slow a --bandwidth-mbit 30")
 		createUnrecordedEnvelope(t, s.NewUnrecordedClient("a"), documents...)
 	}, scenario.WithoutCleanup, withOneShard)
+}
+
+func TestRefusedUploadsDelayNoOtherTenant(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		flooding, listed := s.NewUnrecordedClient("a"), history.NewFile(1000)
+		s.WaitForSuccess("a1", s.NewCreate(listed))
+		setUnrecordedQuota(t, s, 1)
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+		_, err := flooding.UploadFile(t.Context(), newFileOverAllowance())
+		require.NoError(t, err)
+		s.WaitForSuccess("a1", s.NewUpload(history.NewFile(custody.MinUploadAllowance+1)))
+		time.Sleep(usageLag)
+		requireQuotaExceeded(t, s.SendOnce("a1", s.NewUpload(history.NewFile(100))))
+		s.InjectFaults("slow a2 10ms", "slow a3 10ms")
+		var flood sync.WaitGroup
+		for range 900 {
+			flood.Go(func() { _ = uploadSmallFile(t, flooding, "") }) // Each is refused.
+		}
+		time.Sleep(100 * time.Millisecond)
+		startTime := time.Now()
+		s.WaitForSuccess("a1", s.NewUpload(listed))
+		require.Less(t, time.Since(startTime), 500*time.Millisecond)
+		flood.Wait()
+	}, scenario.WithoutCleanup)
 }
