@@ -43,6 +43,8 @@ func (g backlogGroup) InspectGroup(done func(GroupInspection, error)) {
 
 func (backlogGroup) DrainFiles([]ids.FileInfo, storeapi.Bases, func([]storeapi.DrainFailure)) {}
 
+func (backlogGroup) FindAbsentFiles([]ids.FileInfo, func([]ids.FileInfo, error)) {}
+
 // newBacklogPair returns a pair whose site a has lost site b.
 func newBacklogPair(t *testing.T) *backlogPair {
 	p := &backlogPair{sitePair: newSitePair(t), isLogDelayed: true}

@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"serafin.example/store/internal/base/ids"
+)
+
+// localPageInterval keeps the check of a long owed list from competing with the requests of a site that serves alone.
+const localPageInterval = 50 * time.Millisecond
+
+// localOwedCheck is the state of settleLocalFiles.
+type localOwedCheck struct {
+	// cursor is the next key of the pass, or nil between passes.
+	cursor []byte
+	// checkedCount is the number of owed records at the start of the last pass, less those that it has settled. It is -1 after a failure.
+	checkedCount int64
+	nextPageTime time.Time
+}
+
+// settleLocalFiles replaces the fetch while the peer is gone: it settles the records whose files this site has, such as
+// those that a merge appends. The rest is then what the site lacks. A pass starts only if the owed list has changed.
+func (d *owedFileFetcher) settleLocalFiles() {
+	check, recordCount := &d.localCheck, int64(d.machine.header.Owed.GetRecordCount())
+	if recordCount == 0 {
+		*check = localOwedCheck{}
+		return
+	}
+	if d.batchCount > 0 || check.cursor == nil && check.checkedCount == recordCount || !d.isDue(check.nextPageTime) {
+		return
+	}
+	if check.cursor == nil {
+		check.checkedCount = recordCount
+	}
+	var items []owedItem
+	items, check.cursor = readOwedPage(d.machine.storage, check.cursor, owedBatchBytes)
+	d.batchCount++
+	d.pinPresentFiles(items, func(absent []ids.FileInfo, err error) {
+		interval := localPageInterval
+		if check.cursor == nil {
+			interval = owedRetryInterval
+		}
+		if err != nil {
+			items, check.checkedCount, interval = nil, -1, owedRetryInterval
+		}
+		settled := slices.DeleteFunc(items, func(item owedItem) bool {
+			return slices.ContainsFunc(getOwedFiles([]owedItem{item}), func(file ids.FileInfo) bool { return slices.Contains(absent, file) })
+		})
+		check.checkedCount -= int64(len(settled))
+		check.nextPageTime = d.environment.GetTime().Add(interval)
+		d.settleBatch(settled)
+	})
+}
