@@ -100,6 +100,9 @@ func (c *NodeClient) startDecommission(ctx context.Context, node ids.NodeID, req
 // DecommissionNode starts the decommission of node, and returns once node is removed. It calls report
 // after each poll. If ctx ends first, the site continues by itself.
 func (c *NodeClient) DecommissionNode(ctx context.Context, node ids.NodeID, isRackLossAllowed bool, report func(DecommissionProgress)) error {
+	if err := c.checkRemovalIsAudited(ctx, node); err != nil {
+		return err
+	}
 	site, err := c.startDecommission(ctx, node, nodeapi.DecommissionRequest{IsRackLossAllowed: isRackLossAllowed})
 	if err != nil {
 		return err
