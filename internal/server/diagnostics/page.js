@@ -113,7 +113,7 @@ function renderSite(site, report) {
     ...renderFacts("Replication", [
       ...describeBacklog(site),
       ["Witness", renderState(site.witness)],
-      ["Shards serving", `${shards.led - shards.empty - shards.halted} of ${report.shards_total}`],
+      ["Shards serving", `${shards.led - shards.empty - shards.halted - shards.in_doubt} of ${report.shards_total}`],
       shards.detached > 0 && ["Shards detached", `${shards.detached}, of which ${shards.granted} with a grant`],
       shards.detached > 0 && ["Only at this site", `${formatNumber(shards.unconfirmed_entries)} log entries`],
     ]),
@@ -159,10 +159,13 @@ function markReportStale(headline) {
   getElement("report").className = "stale";
 }
 
+// describeFailure completes "The node ...". refusal is the detail of a problem response, if the node has sent one.
+const describeFailure = (refusal) => (refusal ? `gives no status: ${refusal.replace(/\.$/, "")}.` : "does not answer.");
+
 // showNoAnswer also links to the page on the other nodes.
-function showNoAnswer() {
-  setText("error", `Node ${session.report.reported_by} does not answer. The figures below are out of date.`);
-  markReportStale("No answer");
+function showNoAnswer(refusal) {
+  setText("error", `Node ${session.report.reported_by} ${describeFailure(refusal)} The figures below are out of date.`);
+  markReportStale(refusal ? "No status" : "No answer");
   const navigation = getElement("other-nodes");
   if (navigation.hidden) {
     const nodes = session.report.sites.flatMap((site) => site.nodes).filter((node) => node.name !== session.report.reported_by);
@@ -192,6 +195,7 @@ async function refreshReport(current) {
     response = undefined;
   }
   if (session !== current || current.isPaused) return;
+  const refusal = typeof body?.detail === "string" ? body.detail : "";
   if (response?.ok) {
     current.report = body;
     setText("error", "");
@@ -209,9 +213,9 @@ async function refreshReport(current) {
   } else if (response?.status === 401 || response?.status === 403) {
     signOut(`The token was refused: ${body.detail}`);
   } else if (current.report) {
-    showNoAnswer();
+    showNoAnswer(refusal);
   } else {
-    signOut("The node does not answer.");
+    signOut(`The node ${describeFailure(refusal)}`);
   }
 }
 
@@ -230,6 +234,7 @@ getElement("sign-in").addEventListener("submit", async (event) => {
     return;
   }
   session = current;
+  setText("error", "");
   setPaused(false);
   while (session === current) {
     if (!current.isPaused && !document.hidden) await refreshReport(current);
