@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const statusPollInterval = 250 * time.Millisecond
@@ -44,7 +46,7 @@ func GetPeerSite(site string) (string, error) {
 
 // DrainSite moves the site's homes to the other site and returns once the site is safe to stop.
 func (o SiteOperator) DrainSite(ctx context.Context, site string) error {
-	if err := o.setMode(ctx, site, client.ModeDraining); err != nil {
+	if err := o.startDrain(ctx, site); err != nil {
 		return err
 	}
 	if err := o.waitUntilDrained(ctx, site); err != nil {
@@ -52,6 +54,19 @@ func (o SiteOperator) DrainSite(ctx context.Context, site string) error {
 	}
 	fmt.Fprintf(o.Output, "Site %s is drained and safe to stop.\n", site)
 	return nil
+}
+
+// startDrain repeats a postponed drain for takeoverObstacleTimeout. The mode is unchanged meanwhile.
+func (o SiteOperator) startDrain(ctx context.Context, site string) error {
+	for startTime := time.Now(); ; {
+		err := o.setMode(ctx, site, client.ModeDraining)
+		if err == nil || !strings.Contains(err.Error(), storeapi.DetailDrainPostponed) || time.Since(startTime) > takeoverObstacleTimeout {
+			return err
+		}
+		if clock.Sleep(ctx, statusPollInterval) != nil {
+			return err
+		}
+	}
 }
 
 func (o SiteOperator) waitUntilDrained(ctx context.Context, site string) error {

@@ -124,6 +124,9 @@ func (m *Monitor) HasSlowDisk(node ids.NodeID) bool {
 func (m *Monitor) RecordHeartbeat(node ids.NodeID, latency time.Duration) {
 	m.routes[node.GetSite()].recordReply()
 	m.shared.Nodes.RecordCall(node, latency)
+	if node.GetSite() == m.shared.self.GetSite().GetPeer() {
+		m.shared.Nodes.RecordPeerContact()
+	}
 }
 
 // SetWitnessSilent takes the result of each heartbeat to the witness.

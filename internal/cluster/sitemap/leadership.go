@@ -130,12 +130,26 @@ func (g *groupMaintainer) maintainGroups(ctx context.Context) time.Duration {
 
 // findFirstEligibleNode returns the node of the first target replica that is up and may lead, or 0.
 func (m *Manager) findFirstEligibleNode(group *GroupRecord) ids.NodeID {
-	for _, replica := range group.Replicas {
-		if node := ids.NodeID(replica.Node); !m.isExcludedLeader(node) && m.isUp(node) {
+	return m.preferLeaderWithSpace(func(isExcluded func(ids.NodeID) bool) ids.NodeID {
+		for _, replica := range group.Replicas {
+			if node := ids.NodeID(replica.Node); !isExcluded(node) && m.isUp(node) {
+				return node
+			}
+		}
+		return 0
+	})
+}
+
+// preferLeaderWithSpace lets choose return a full node only if it finds no other. A full leader blocks its shard at both sites
+// once half of its reserve is used, and is not degraded if half of its site already is.
+func (m *Manager) preferLeaderWithSpace(choose func(isExcluded func(ids.NodeID) bool) ids.NodeID) ids.NodeID {
+	if m.options.Health != nil {
+		fullNodes := m.options.Health.GetFullNodes(m.self.GetSite()).Nodes
+		if node := choose(func(node ids.NodeID) bool { return m.isExcludedLeader(node) || slices.Contains(fullNodes, node) }); node != 0 {
 			return node
 		}
 	}
-	return 0
+	return choose(m.isExcludedLeader)
 }
 
 // isExcludedLeader is true for a degraded node. After HandOverLeadership it is true only for the nodes that stop,
@@ -162,7 +176,9 @@ func (g *groupMaintainer) maintainGroup(ctx context.Context, group *multiraft.Gr
 		}
 		change := planConfigurationChange(target, group.GetSelf(), status)
 		isFrozen := group.GetID() != GroupID && g.mustKeepVoters(ids.Shard(group.GetID()), target, status)
-		preferredLeader := choosePreferredLeader(target, status, g.isExcludedLeader)
+		preferredLeader := g.preferLeaderWithSpace(func(isExcluded func(ids.NodeID) bool) ids.NodeID {
+			return choosePreferredLeader(target, status, isExcluded)
+		})
 		if change.kind == changeNone || isFrozen || g.isHandingOver.Load() || preferredLeader != 0 && g.isExcludedLeader(g.self) {
 			if target.isTarget(status.Voters) {
 				state.verifiedVersion = record.Version

@@ -28,6 +28,7 @@ import (
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/membership"
+	"serafin.example/store/internal/domain/nodehealth"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/multiraft"
@@ -70,6 +71,9 @@ type Options struct {
 	IsDiskFull func() bool
 	// IsDegraded names the nodes that lead only if no other can. It may be nil. Call NotifyHealthChanged after a change.
 	IsDegraded func(ids.NodeID) bool
+	// Health may be nil. If not, IsWitnessReachable must be set too, and is called after admission.
+	Health             *nodehealth.NodeHealth
+	IsWitnessReachable func() bool
 }
 
 // Manager is one node's part of the site map. Its methods are safe for concurrent use.

@@ -64,7 +64,13 @@ func (m *Manager) StartDecommission(ctx context.Context, node ids.NodeID, isRack
 		}
 		downNodes = slices.DeleteFunc(downNodes, m.isUp)
 	}
+	reportContext, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	lostRouteNodes := m.listNodesWithLostRoute(m.collectReports(reportContext, m.GetMap().GetNodes(), false))
 	return m.changeMembers(ctx, "decommission node "+node.String(), func(successor *MapRecord) error {
+		if err := successor.checkRoutesRemain(node, lostRouteNodes); err != nil {
+			return err
+		}
 		return successor.startDecommission(node, isRackLossAllowed, downNodes...)
 	})
 }

@@ -16,6 +16,9 @@ const lossConfirmationDelay = time.Second
 // fullNodePollInterval is the delay until a node that has space again gets its share of the replicas.
 const fullNodePollInterval = 2 * time.Second
 
+// unusableNodePollInterval is the same for a result of listUnusableNodes. Each node is one for a moment after its start.
+const unusableNodePollInterval = 500 * time.Millisecond
+
 // A query for file evidence calls every node of both sites. The pause after it is fileEvidenceIdleFactor
 // times its duration, and at least minFileEvidencePause.
 const (
@@ -57,6 +60,7 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 	needsFileEvidence := r.collectFileEvidence(&input)
 	copyingNodes := input.current.getCopyingNodes()
 	input.reports = r.collectReports(ctx, input.upNodes, false)
+	input.lostRouteNodes = r.listNodesWithLostRoute(input.reports)
 	vacatedNodes := input.current.listVacatedNodes()
 	// The nodes answer only for their version of the map, and only the newest version can have a successor.
 	input.current = input.current.adoptCleanupChanges(r.cache.getRecord())
@@ -76,6 +80,9 @@ func (r *repairer) repairMap(ctx context.Context) time.Duration {
 	}
 	if successor != nil || len(unstable) > 0 || len(copyingNodes) > 0 || len(vacatedNodes) > 0 || needsFileEvidence {
 		return r.getRetryDelay()
+	}
+	if len(input.listUnusableNodes()) > 0 {
+		return min(timeout, unusableNodePollInterval)
 	}
 	if len(input.reports.isFull) > 0 {
 		return min(timeout, fullNodePollInterval)

@@ -16,6 +16,8 @@ type reports struct {
 	files                   map[fileReplica]*FileProgressRecord
 	ledGroups               map[uint32]*LedGroup
 	observedFailures        map[ids.NodeID]bool
+	// isSiteReachable holds Report.IsSiteReachable.
+	isSiteReachable map[ids.NodeID][]bool
 	// askedNodes holds the nodes that were up.
 	askedNodes, repliedNodes []ids.NodeID
 }
@@ -28,7 +30,7 @@ type fileReplica struct {
 func newReports() reports {
 	return reports{
 		isFull: map[ids.NodeID]bool{}, hasUnmergedData: map[ids.NodeID]bool{}, observedFailures: map[ids.NodeID]bool{},
-		files: map[fileReplica]*FileProgressRecord{}, ledGroups: map[uint32]*LedGroup{},
+		files: map[fileReplica]*FileProgressRecord{}, ledGroups: map[uint32]*LedGroup{}, isSiteReachable: map[ids.NodeID][]bool{},
 	}
 }
 
@@ -36,7 +38,7 @@ func (r reports) addReport(node ids.NodeID, report *Report) {
 	if report.IsDiskFull {
 		r.isFull[node] = true
 	}
-	r.hasUnmergedData[node] = report.HasUnmergedData
+	r.hasUnmergedData[node], r.isSiteReachable[node] = report.HasUnmergedData, report.IsSiteReachable
 	for _, failedNode := range report.ObservedFailures {
 		r.observedFailures[ids.NodeID(failedNode)] = true
 	}
@@ -114,7 +116,7 @@ func (m *Manager) handleGetReport(ctx context.Context, request *transport.Reques
 	if !m.isAdmitted.Load() {
 		return nil, errNotAdmitted
 	}
-	report := &Report{IsDiskFull: m.options.IsDiskFull != nil && m.options.IsDiskFull()}
+	report := &Report{IsDiskFull: m.options.IsDiskFull != nil && m.options.IsDiskFull(), IsSiteReachable: m.describeRoutes()}
 	if nodes := m.observedFailures.Load(); nodes != nil {
 		report.ObservedFailures = convertNodes[uint32](*nodes)
 	}
@@ -161,5 +163,9 @@ func (m *Manager) FindStopHazards(ctx context.Context, node ids.NodeID) ([]strin
 	case record.findMember(node) == nil:
 		return nil, newUnknownNodeError(node)
 	}
-	return findStopHazards(current, node, m.collectReports(ctx, current.GetNodes(), true)), nil
+	collected := m.collectReports(ctx, current.GetNodes(), true)
+	if reasons := findStopHazards(current, node, collected); len(reasons) > 0 {
+		return reasons, nil
+	}
+	return findRouteHazards(current, node, collected, m.listNodesWithLostRoute(collected)), nil
 }

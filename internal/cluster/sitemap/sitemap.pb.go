@@ -1595,8 +1595,10 @@ type Report struct {
 	HasUnmergedData bool `protobuf:"varint,21,opt,name=has_unmerged_data,json=hasUnmergedData,proto3" json:"has_unmerged_data,omitempty"`
 	// The members that are down, and that this process has seen up.
 	ObservedFailures []uint32 `protobuf:"varint,500,rep,packed,name=observed_failures,json=observedFailures,proto3" json:"observed_failures,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the node has a route to site a, site b and the witness. Empty for a node of release 0.3.
+	IsSiteReachable []bool `protobuf:"varint,680,rep,packed,name=is_site_reachable,json=isSiteReachable,proto3" json:"is_site_reachable,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1660,6 +1662,13 @@ func (x *Report) GetHasUnmergedData() bool {
 func (x *Report) GetObservedFailures() []uint32 {
 	if x != nil {
 		return x.ObservedFailures
+	}
+	return nil
+}
+
+func (x *Report) GetIsSiteReachable() []bool {
+	if x != nil {
+		return x.IsSiteReachable
 	}
 	return nil
 }
@@ -2054,7 +2063,7 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x12is_complete_leader\x18  \x01(\bR\x10isCompleteLeader\"0\n" +
 	"\rReportRequest\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
-	"isComplete\"\xe8\x02\n" +
+	"isComplete\"\x95\x03\n" +
 	"\x06Report\x12<\n" +
 	"\x05files\x18\x01 \x03(\v2&.serafin.sitemap.v1.FileProgressRecordR\x05files\x12H\n" +
 	"\n" +
@@ -2062,7 +2071,8 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\fis_disk_full\x18\x14 \x01(\bR\n" +
 	"isDiskFull\x12*\n" +
 	"\x11has_unmerged_data\x18\x15 \x01(\bR\x0fhasUnmergedData\x12,\n" +
-	"\x11observed_failures\x18\xf4\x03 \x03(\rR\x10observedFailures\x1aZ\n" +
+	"\x11observed_failures\x18\xf4\x03 \x03(\rR\x10observedFailures\x12+\n" +
+	"\x11is_site_reachable\x18\xa8\x05 \x03(\bR\x0fisSiteReachable\x1aZ\n" +
 	"\x0eLedGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.serafin.sitemap.v1.LedGroupR\x05value:\x028\x01\"\xb5\x01\n" +

@@ -63,3 +63,9 @@ func (h *NodeHealth) SetCutFromPeerSite(isCut bool) { h.isCutFromPeerSite.Store(
 
 // IsCutFromPeerSite reports whether this node cannot reach the peer site, although other nodes of its site can.
 func (h *NodeHealth) IsCutFromPeerSite() bool { return h.isCutFromPeerSite.Load() }
+
+// RecordPeerContact sets the result of HasPeerContact.
+func (h *NodeHealth) RecordPeerContact() { h.hasPeerContact.Store(true) }
+
+// HasPeerContact reports whether a node of the peer site has ever answered this process. IsUp is true until there is contrary evidence.
+func (h *NodeHealth) HasPeerContact() bool { return h.hasPeerContact.Load() }

@@ -47,6 +47,7 @@ type NodeHealth struct {
 	liveness          Liveness
 	prober            atomic.Pointer[Prober]
 	isCutFromPeerSite atomic.Bool
+	hasPeerContact    atomic.Bool
 	fullNodes         [ids.SiteWitness]atomic.Pointer[FullNodes]
 	// reasons is replaced, never modified.
 	reasons       atomic.Pointer[map[ids.NodeID]Reason]

@@ -19,6 +19,8 @@ type Site struct {
 	HostLossAllowed []ids.NodeID
 	// Full nodes have no space for files. They receive a replica only in an eviction that has no other candidate.
 	Full []ids.NodeID
+	// NeedsLeaderWithSpace moves one replica of each group whose nodes are all in Full.
+	NeedsLeaderWithSpace bool
 }
 
 // IsEvicted reports whether node is failed or leaving.
@@ -66,6 +68,9 @@ func PlanMoves(site Site, groups [][]ids.NodeID, isMovable func(group int) bool,
 	}
 	for _, evicted := range [][]ids.NodeID{site.Failed, site.Leaving} {
 		p.replaceReplicas(func(group, index int) bool { return slices.Contains(evicted, groups[group][index]) })
+	}
+	if site.NeedsLeaderWithSpace {
+		p.replaceReplicas(p.canRelieveFullGroup)
 	}
 	if site.IsSettled() {
 		p.replaceReplicas(p.canImproveSpread)
@@ -148,6 +153,14 @@ func (p *planner) canImproveSpread(group, index int) bool {
 	}
 	successor := p.chooseSuccessor(group, index)
 	return successor != 0 && p.compareSpread(group, index, successor) < 0
+}
+
+func (p *planner) canRelieveFullGroup(group, index int) bool {
+	if slices.ContainsFunc(p.groups[group], func(node ids.NodeID) bool { return !p.site.IsFull(node) }) {
+		return false
+	}
+	successor := p.chooseSuccessor(group, index)
+	return successor != 0 && p.compareSpread(group, index, successor) <= 0
 }
 
 // replaceReplicas moves, in each open group, the selected replica on the fullest node.

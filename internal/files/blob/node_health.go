@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"context"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
@@ -19,4 +20,9 @@ func (e *environment) recordCall(node ids.NodeID, latency time.Duration) {
 
 func (e *environment) isCutFromPeerSite() bool {
 	return e.options.Health.IsCutFromPeerSite()
+}
+
+// IsPeerChannelStalled is transfer.Links.IsPeerChannelStalled.
+func (s *Service) IsPeerChannelStalled(ctx context.Context) bool {
+	return s.links.IsPeerChannelStalled(ctx)
 }

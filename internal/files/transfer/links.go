@@ -101,6 +101,9 @@ type link struct {
 	// lastStartTime is the start of the newest write, and isLastWritePending is true until that one ends.
 	lastStartTime      time.Time
 	isLastWritePending bool
+	// unansweredTime is the start of the first write since the last write reply, or zero. writeChannel is that of the newest write.
+	unansweredTime time.Time
+	writeChannel   transport.Channel
 }
 
 // NewLinks registers the probe handler, and the result as the prober of options.Health.
@@ -154,7 +157,7 @@ func (l *Links) StartCall(message Message, done func([]byte, error), parts ...[]
 	}
 	sendTime := clock.ReadClock()
 	if message.IsWrite {
-		startTime = state.recordWriteStart(byteCount)
+		startTime = state.recordWriteStart(byteCount, message.Channel)
 	}
 	message.addLoad(message.Load)
 	l.options.Transport.StartBodyCall(message.Node, message.Channel, message.Method, message.Timeout, func(reply []byte, err error) {
@@ -173,14 +176,17 @@ func (l *Links) StartCall(message Message, done func([]byte, error), parts ...[]
 	}, parts, message.Body)
 }
 
-func (k *link) recordWriteStart(byteCount int) time.Time {
+func (k *link) recordWriteStart(byteCount int, channel transport.Channel) time.Time {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	now := time.Now()
 	if k.pendingWriteCount == 0 {
 		k.writeProgressTime = now
 	}
-	k.lastStartTime, k.isLastWritePending = now, true
+	if k.unansweredTime.IsZero() {
+		k.unansweredTime = now
+	}
+	k.lastStartTime, k.isLastWritePending, k.writeChannel = now, true, channel
 	k.pendingWriteCount++
 	k.pendingWriteBytes += byteCount
 	return now
@@ -202,7 +208,7 @@ func (k *link) recordOutcome(err error, writeStartTime time.Time, byteCount int)
 		k.isLastWritePending = k.isLastWritePending && writeStartTime.Before(k.lastStartTime)
 		syncutil.Notify(k.writeEnded)
 		if !k.isFailed {
-			k.writeProgressTime, k.writeLatency = now, now.Sub(writeStartTime)
+			k.writeProgressTime, k.writeLatency, k.unansweredTime = now, now.Sub(writeStartTime), time.Time{}
 		}
 	}
 }

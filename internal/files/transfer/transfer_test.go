@@ -113,10 +113,10 @@ func TestWritesToACongestedNodeWaitForEarlierOnes(t *testing.T) {
 func TestFewBytesToASlowNodeAreNoCongestion(t *testing.T) {
 	links := &Links{}
 	state := links.getLink(serverID)
-	state.recordOutcome(nil, state.recordWriteStart(64).Add(-time.Hour), 64)
-	state.recordWriteStart(minQueueBytes - 1)
+	state.recordOutcome(nil, state.recordWriteStart(64, transport.ChannelBulk).Add(-time.Hour), 64)
+	state.recordWriteStart(minQueueBytes - 1, transport.ChannelBulk)
 	require.False(t, links.IsCongested(serverID))
-	state.recordWriteStart(1)
+	state.recordWriteStart(1, transport.ChannelBulk)
 	require.True(t, links.IsCongested(serverID))
 }
 
@@ -126,9 +126,9 @@ func TestLostWriteDoesNotKeepALinkCongested(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			links := &Links{}
 			state := links.getLink(serverID)
-			firstTime := state.recordWriteStart(minQueueBytes)
+			firstTime := state.recordWriteStart(minQueueBytes, transport.ChannelBulk)
 			time.Sleep(time.Millisecond)
-			answeredTime := state.recordWriteStart(minQueueBytes)
+			answeredTime := state.recordWriteStart(minQueueBytes, transport.ChannelBulk)
 			if !isLostFirst {
 				answeredTime = firstTime
 			}
@@ -139,10 +139,10 @@ func TestLostWriteDoesNotKeepALinkCongested(t *testing.T) {
 			require.False(t, links.IsCongested(serverID))
 
 			// Only one write at a time tests the link, until one is fast.
-			startTime := state.recordWriteStart(minQueueBytes)
+			startTime := state.recordWriteStart(minQueueBytes, transport.ChannelBulk)
 			require.True(t, links.IsCongested(serverID))
 			state.recordOutcome(nil, startTime, minQueueBytes)
-			state.recordWriteStart(minQueueBytes)
+			state.recordWriteStart(minQueueBytes, transport.ChannelBulk)
 			require.False(t, links.IsCongested(serverID))
 		})
 	}

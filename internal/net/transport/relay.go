@@ -19,7 +19,7 @@ const (
 	relayHedgeDelay = 200 * time.Millisecond
 )
 
-// Relay calls the nodes of this site to which only other nodes have a route.
+// Relay calls the nodes to which only other nodes have a route.
 type Relay struct {
 	Transport *Transport
 	// Method carries the relayed calls.
@@ -64,8 +64,7 @@ func (r Relay) CallDownNodes(ctx context.Context, nodes []ids.NodeID, method Met
 	var calls sync.WaitGroup
 	for _, target := range targets {
 		calls.Go(func() {
-			header := append(binary.BigEndian.AppendUint32(nil, uint32(target)), byte(method))
-			if reply, isAnswered := r.callAnyRelay(ctx, relays, append(header, payload...)); isAnswered {
+			if reply, isAnswered := r.CallNode(ctx, relays, target, method, payload); isAnswered {
 				mutex.Lock()
 				defer mutex.Unlock()
 				replies[target] = reply
@@ -78,7 +77,9 @@ func (r Relay) CallDownNodes(ctx context.Context, nodes []ids.NodeID, method Met
 	}
 }
 
-func (r Relay) callAnyRelay(ctx context.Context, relays []ids.NodeID, payload []byte) (reply []byte, isAnswered bool) {
+// CallNode calls target, which may be at either site, through any of relays.
+func (r Relay) CallNode(ctx context.Context, relays []ids.NodeID, target ids.NodeID, method Method, payload []byte) (reply []byte, isAnswered bool) {
+	payload = slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(target)), []byte{byte(method)}, payload)
 	type outcome struct {
 		reply []byte
 		err   error

@@ -58,6 +58,9 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 				report.Audit = cmp.Or(report.Audit, sample.Audit)
 				report.WitnessCertificates = cmp.Or(report.WitnessCertificates, sample.WitnessCertificates)
 				report.ExpiringTokens = auth.SelectEarliestTokens(append(report.ExpiringTokens, sample.ExpiringTokens...))
+				if sample.IsFileChannelStalled {
+					report.stalledNodes = append(report.stalledNodes, member.ID)
+				}
 				isWitnessRecovering = isWitnessRecovering || sample.Witness == WitnessRecovering
 			}
 		}

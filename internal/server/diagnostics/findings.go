@@ -22,7 +22,8 @@ const (
 	actionMissingDisks  = "If this lasts, follow \"Missing disks\" in the runbook: start each node on its disk, or run 'serafin site recover %s' if disks are lost for good."
 	actionAskSite       = "This report cannot tell whether site %s runs. Ask one of its nodes, and start it if it is down."
 	actionResumeSite    = "Once the cause is removed, run 'serafin site resume %[1]s', or 'serafin site recover %[1]s' if disks are lost for good."
-	actionRestoreSite   = "Restore the site or the link. Only if its disks are lost for good, run 'serafin site declare-destroyed %s'."
+	actionRestoreSite   = "Ask a node of site %[1]s for its status first. If it answers, restore the link, and declare nothing. Otherwise start the site. " +
+		"Only if its disks are lost for good, run 'serafin site declare-destroyed %[1]s'."
 )
 
 const actionAwaitedFiles = "Keep site %s running, and start those nodes. Only if a node's disk is lost for good, run 'serafin node decommission --confirm-data-loss NODE', " +
@@ -103,7 +104,7 @@ func (l *findingList) addShardFindings(site *SiteReport, shardCount int) {
 		l.addFinding(SeverityCritical, "shard_halted", actionHaltedShard, "%d of %d shards have halted at site %s. Shard %d: %s.", shards.Halted, shardCount, site.Site, first.Shard, first.Reason)
 	}
 	if shards.InDoubt > 0 {
-		l.addFinding(SeverityWarning, "shard_in_doubt", actionShardInDoubt, "%d of %d shards at site %s answer 503 for envelopes that may lack steps. %s", shards.InDoubt, shardCount, site.Site, site.ShardDoubt)
+		l.addFinding(SeverityCritical, "shard_in_doubt", actionShardInDoubt, "%d of %d shards at site %s answer 503 for envelopes that may lack steps. %s", shards.InDoubt, shardCount, site.Site, site.ShardDoubt)
 	}
 	if shards.Empty > 0 {
 		l.addFinding(SeverityCritical, "shard_empty", actionEmptyShard, "%d of %d shards are empty at site %s, and await a copy from the other site.", shards.Empty, shardCount, site.Site)
@@ -157,6 +158,10 @@ func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 	if site.Mode == storeapi.ModeDraining {
 		l.addFinding(SeverityWarning, "site_draining", fmt.Sprintf("After the maintenance, run 'serafin site resume %s'.", site.Site), "Site %s is draining.", site.Site)
 	}
+	if len(site.stalledNodes) > 0 {
+		l.addFinding(SeverityCritical, "file_channel_stalled", "Check the firewalls and proxies between the sites. To accept uploads meanwhile, cut the link completely.",
+			"Site %s answers heartbeats, but no file transfer of %s. Uploads and writes with new files fail there.", peer.Site, formatNodeNames(site.stalledNodes))
+	}
 	if site.Owed.Files > 0 && site.State == storeapi.Alone {
 		l.addFinding(SeverityCritical, "files_missing", describeSiteRecovery(peer, site),
 			"Site %s lacks up to %d files that only site %s has. They and their envelopes answer 503.", site.Site, site.Owed.Files, peer.Site)
@@ -170,9 +175,12 @@ func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 	if site.Audit != nil && site.Audit.MissingFileCount > 0 {
 		l.addFinding(SeverityCritical, "files_unavailable", actionUncoveredFiles,
 			"Site %s lacks %d files that envelopes list, and could not fetch them. Nodes that are down may have the only copies.", site.Site, site.Audit.MissingFileCount)
+	} else if downNodes := peer.listNodes(NodeDown); site.UncoveredFileGroups > 0 && len(downNodes) > 0 && site.NodesUp == len(site.Nodes) {
+		l.addFinding(SeverityWarning, "files_uncovered", fmt.Sprintf("Keep both sites running, and start the nodes that are down at site %s.", peer.Site),
+			"Site %s has not verified %d file groups against site %s, where nodes are down: %s.", site.Site, site.UncoveredFileGroups, peer.Site, formatNodeNames(downNodes))
 	} else if site.UncoveredFileGroups > 0 {
 		l.addFinding(SeverityWarning, "files_uncovered", actionUncoveredFiles,
-			"Site %s may lack files of %d file groups, in which two nodes have restarted or lost copies.", site.Site, site.UncoveredFileGroups)
+			"Site %s may lack files of %d file groups, until it has compared them with the other site.", site.Site, site.UncoveredFileGroups)
 	}
 	if site.FilesLost > 0 {
 		l.addFinding(SeverityCritical, "files_lost", fmt.Sprintf("Upload the files again, or run 'serafin site accept-lost-files %s'.", site.Site),

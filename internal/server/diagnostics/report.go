@@ -79,6 +79,8 @@ type SiteReport struct {
 	MergeReport
 	BackupReport
 
+	// stalledNodes holds the nodes with NodeSample.IsFileChannelStalled.
+	stalledNodes []ids.NodeID
 	// hasFileBacklog can be true while Owed.Files is 0, which counts only the file references that are marked as new.
 	hasFileBacklog bool
 	// isArchiveDetached means that the site has not attached the archive that it had before a rebuild.

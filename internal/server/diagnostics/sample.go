@@ -33,6 +33,8 @@ type NodeSample struct {
 	LostFiles            []ids.FileKey
 	IsLostFileReferenced bool
 	KeyChangeDigest      uint64
+	// IsFileChannelStalled means that the other site is up, but answers none of this node's file transfers.
+	IsFileChannelStalled bool
 	// Audit is nil unless the node leads the site map.
 	Audit   *audit.Status
 	Backup  BackupReport
@@ -79,6 +81,8 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 	options, siteMap := &s.options, s.options.SiteMap.GetMap()
 	witnessCertificates := make(chan *CertificateReport, 1)
 	go func() { witnessCertificates <- s.fetchWitnessCertificates(ctx) }()
+	isChannelStalled := make(chan bool, 1)
+	go func() { isChannelStalled <- options.Files.IsPeerChannelStalled(ctx) }()
 	conditions, err := options.Shards.GetConditions(ctx)
 	if err != nil {
 		return nil, err
@@ -105,6 +109,7 @@ func (s *Service) SampleNode() (*NodeSample, error) {
 	sample.ProgramReport, sample.AwaitedDisks = s.sampleProgram(), options.SiteMap.ListAwaitedDisks()
 	sample.CertificateReport = newCertificateReport(options.GetCertificates(), options.GetAgreedTime())
 	sample.WitnessCertificates, sample.ExpiringTokens = <-witnessCertificates, options.ListExpiringTokens()
+	sample.IsFileChannelStalled = <-isChannelStalled
 	s.sampleHealth(sample)
 	sample.Audit = options.GetAuditStatus()
 	sample.Backup = s.sampleBackup()

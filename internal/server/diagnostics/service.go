@@ -108,7 +108,7 @@ func New(options Options) *Service {
 	handleMethod(s, methodSampleSite, transport.ScopeCluster, func(struct{}) (*siteSample, error) { return s.sampleSite(), nil })
 	handleMethod(s, methodDiagnoseReplica, transport.ScopeSite, s.diagnoseReplica)
 	handleMethod(s, methodDiagnoseSite, transport.ScopeCluster, func(key ids.EnvelopeKey) (*SiteDiagnosis, error) { return s.diagnoseSite(key), nil })
-	s.getRelay().ServeMethods(methodSampleNode, methodDiagnoseReplica)
+	s.getRelay().ServeMethods(methodSampleNode, methodDiagnoseReplica, methodSampleSite, methodDiagnoseSite)
 	return s
 }
 
@@ -242,13 +242,13 @@ func callAnyNode[Result any](s *Service, site ids.Site, method transport.Method,
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	monitor := s.options.Liveness
-	candidates := slices.DeleteFunc(slices.Clone(s.options.Members.GetNodeIDs(site)), func(node ids.NodeID) bool { return !monitor.IsUp(node) })
-	results := make(chan *Result, len(candidates))
-	for startedCount, failedCount := 0, 0; failedCount < len(candidates) && (site == s.self.GetSite() || !monitor.IsPeerSiteGone()); {
-		if startedCount < len(candidates) && ctx.Err() == nil {
-			node := candidates[(startedCount+int(s.self.GetNumber()))%len(candidates)]
+	attempts := listCallAttempts[Result](ctx, s, site, method, argument)
+	results := make(chan *Result, len(attempts))
+	for startedCount, failedCount := 0, 0; failedCount < len(attempts) && (site == s.self.GetSite() || !monitor.IsPeerSiteGone()); {
+		if startedCount < len(attempts) && ctx.Err() == nil {
+			attempt := attempts[startedCount]
 			startedCount++
-			go func() { results <- callNode[Result](ctx, s, node, method, argument) }()
+			go func() { results <- attempt() }()
 		}
 		select {
 		case result := <-results:
@@ -262,4 +262,26 @@ func callAnyNode[Result any](s *Service, site ids.Site, method transport.Method,
 		}
 	}
 	return nil
+}
+
+// listCallAttempts returns a direct call for each node of site that is up. For the peer site, relayed calls follow,
+// because only this node may have lost its route.
+func listCallAttempts[Result any](ctx context.Context, s *Service, site ids.Site, method transport.Method, argument any) []func() *Result {
+	relays := slices.DeleteFunc(slices.Clone(s.options.Members.GetNodeIDs(s.self.GetSite())), func(node ids.NodeID) bool {
+		return node == s.self || !s.options.Liveness.IsUp(node)
+	})
+	var directCalls, relayedCalls []func() *Result
+	nodes := s.options.Members.GetNodeIDs(site)
+	for index := range nodes {
+		node := nodes[(index+int(s.self.GetNumber()))%len(nodes)]
+		if s.options.Liveness.IsUp(node) {
+			directCalls = append(directCalls, func() *Result { return callNode[Result](ctx, s, node, method, argument) })
+		} else if site != s.self.GetSite() {
+			relayedCalls = append(relayedCalls, func() *Result {
+				reply, _ := s.getRelay().CallNode(ctx, relays, node, method, encodeArgument(argument))
+				return decodeResult[Result](reply)
+			})
+		}
+	}
+	return append(directCalls, relayedCalls...)
 }

@@ -34,7 +34,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeRow("Mode", func(s *SiteReport) string { return string(s.Mode) })
 	writeRow("Nodes up", func(s *SiteReport) string { return fmt.Sprintf("%d of %d", s.NodesUp, len(s.Nodes)) })
 	writeRow("Witness", func(s *SiteReport) string { return string(s.Witness) })
-	writeRow("Serving", func(s *SiteReport) string { return formatShards(s.Shards.Led - s.Shards.Empty - s.Shards.Halted) })
+	writeRow("Serving", func(s *SiteReport) string {
+		return formatShards(s.Shards.Led - s.Shards.Empty - s.Shards.Halted - s.Shards.InDoubt)
+	})
 	writeRow("Homes handed off", func(s *SiteReport) string { return formatShards(s.Shards.HandedOff) })
 	writeRow("Homes taken over", func(s *SiteReport) string { return formatShards(s.Shards.TakenOver) })
 	writeRow("Detached", func(s *SiteReport) string {

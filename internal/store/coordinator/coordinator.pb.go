@@ -107,7 +107,11 @@ type Summary struct {
 	UnreadyCount      int32      `protobuf:"varint,66,opt,name=unready_count,json=unreadyCount,proto3" json:"unready_count,omitempty"`
 	NonvotingReplicas []*Replica `protobuf:"bytes,80,rep,name=nonvoting_replicas,json=nonvotingReplicas,proto3" json:"nonvoting_replicas,omitempty"`
 	// One element per node.
-	ArchiveViews  []*ArchiveView `protobuf:"bytes,360,rep,name=archive_views,json=archiveViews,proto3" json:"archive_views,omitempty"`
+	ArchiveViews []*ArchiveView `protobuf:"bytes,360,rep,name=archive_views,json=archiveViews,proto3" json:"archive_views,omitempty"`
+	// The file groups without a write quorum of live nodes. Only in the summary of a whole site.
+	UnwritableFileGroups int32 `protobuf:"varint,680,opt,name=unwritable_file_groups,json=unwritableFileGroups,proto3" json:"unwritable_file_groups,omitempty"`
+	// The full nodes that store no step as a leader.
+	LowSpaceNodes []uint32 `protobuf:"varint,681,rep,packed,name=low_space_nodes,json=lowSpaceNodes,proto3" json:"low_space_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +279,20 @@ func (x *Summary) GetArchiveViews() []*ArchiveView {
 	return nil
 }
 
+func (x *Summary) GetUnwritableFileGroups() int32 {
+	if x != nil {
+		return x.UnwritableFileGroups
+	}
+	return 0
+}
+
+func (x *Summary) GetLowSpaceNodes() []uint32 {
+	if x != nil {
+		return x.LowSpaceNodes
+	}
+	return nil
+}
+
 // Replica identifies the replica of a shard on a node.
 type Replica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -396,7 +414,7 @@ const file_internal_store_coordinator_coordinator_proto_rawDesc = "" +
 	",internal/store/coordinator/coordinator.proto\x12\x16serafin.coordinator.v1\x1a!internal/records/shard/call.proto\"`\n" +
 	"\x0eSummaryRequest\x12'\n" +
 	"\x0fincludes_repair\x18\x01 \x01(\bR\x0eincludesRepair\x12%\n" +
-	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\x8e\a\n" +
+	"\x0eprobes_witness\x18\x02 \x01(\bR\rprobesWitness\"\xee\a\n" +
 	"\aSummary\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.serafin.shard.v1.SummaryR\x06shards\x12\x1d\n" +
 	"\n" +
@@ -419,7 +437,9 @@ const file_internal_store_coordinator_coordinator_proto_rawDesc = "" +
 	"\x0edraining_count\x18A \x01(\x05R\rdrainingCount\x12#\n" +
 	"\runready_count\x18B \x01(\x05R\funreadyCount\x12N\n" +
 	"\x12nonvoting_replicas\x18P \x03(\v2\x1f.serafin.coordinator.v1.ReplicaR\x11nonvotingReplicas\x12I\n" +
-	"\rarchive_views\x18\xe8\x02 \x03(\v2#.serafin.coordinator.v1.ArchiveViewR\farchiveViews\"3\n" +
+	"\rarchive_views\x18\xe8\x02 \x03(\v2#.serafin.coordinator.v1.ArchiveViewR\farchiveViews\x125\n" +
+	"\x16unwritable_file_groups\x18\xa8\x05 \x01(\x05R\x14unwritableFileGroups\x12'\n" +
+	"\x0flow_space_nodes\x18\xa9\x05 \x03(\rR\rlowSpaceNodes\"3\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\"s\n" +

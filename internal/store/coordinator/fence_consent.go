@@ -26,10 +26,11 @@ var (
 	errNoConsent  = errors.New("no node of the peer site has consented")
 
 	errPeerModeUnknown = errors.New("neither the other site nor the witness answers, so that site may be fenced too; restore a route, or stop this site's nodes instead")
+	errPeerSilent      = errors.New("the witness does not hear most nodes of the other site")
 )
 
 // fenceForOperator fences this site unless its peer is fenced. If the peer does not answer, the witness
-// decides. It fails if neither answers.
+// must hear most of its nodes: the witness forgets the fence of a site that has stopped. It fails if neither answers.
 func (c *SiteController) fenceForOperator(ctx context.Context) error {
 	err := c.options.SiteMap.FenceSelf(ctx, sitemap.CauseOperator, func(ctx context.Context) error {
 		consentContext, cancel := context.WithTimeout(ctx, operatorConsentTimeout)
@@ -42,8 +43,13 @@ func (c *SiteController) fenceForOperator(ctx context.Context) error {
 			return errPeerModeUnknown
 		case peer.IsFenced:
 			return errSiteFenced
+		case 2*len(peer.HeardNodes) >= len(c.options.GetPeerNodes()):
+			return nil
+		case peer.IsSettled:
+			return errPeerSilent
+		default:
+			return errPeerModeUnknown
 		}
-		return nil
 	})
 	refusal, isProblem := errors.AsType[*problem.Error](err)
 	switch peer := c.site.GetPeer(); {
@@ -51,6 +57,9 @@ func (c *SiteController) fenceForOperator(ctx context.Context) error {
 		return err
 	case errors.Is(err, errSiteFenced):
 		return problem.Errorf(problem.InvalidTransition, "site %s is fenced, so no site would serve; run 'serafin site resume %s' first", peer, peer)
+	case errors.Is(err, errPeerSilent):
+		return problem.Errorf(problem.InvalidTransition,
+			"site %s answers neither this site nor the witness, and may be fenced, so no site would serve; start it first, or stop this site's nodes instead", peer)
 	case err != nil:
 		return problem.Unavailablef(problem.ReasonNoQuorum, "the fence of site %s was not committed: %v", c.site, err)
 	}

@@ -115,6 +115,7 @@ func isOutOfSpace(files *placement.Files, site *Summary) bool {
 
 // hasExhaustedShards reports whether exhausted disks leave a shard without a quorum, which blocks its writes at both sites. Such
 // a shard may still have a leader, and unlike a file group it cannot move to other nodes. Nor can it promote a new replica.
+// A shard whose voters are all full counts too if one is low on space, because that one may be its leader.
 func hasExhaustedShards(getVoters func(ids.Shard) []ids.NodeID, site *Summary, shardCount int) bool {
 	nonvotingNodes := map[ids.Shard][]uint32{}
 	for _, replica := range site.NonvotingReplicas {
@@ -122,7 +123,9 @@ func hasExhaustedShards(getVoters func(ids.Shard) []ids.NodeID, site *Summary, s
 	}
 	for id := range ids.Shard(shardCount) {
 		votingNodes := slices.DeleteFunc(slices.Clone(site.LiveNodes), func(node uint32) bool { return slices.Contains(nonvotingNodes[id], node) })
-		if voters := getVoters(id); lacksWriteQuorum(voters, len(voters)/2+1, votingNodes, site.ExhaustedNodes) {
+		voters := getVoters(id)
+		hasLowSpaceVoter := slices.ContainsFunc(voters, func(node ids.NodeID) bool { return slices.Contains(site.LowSpaceNodes, uint32(node)) })
+		if lacksWriteQuorum(voters, len(voters)/2+1, votingNodes, site.ExhaustedNodes) || hasLowSpaceVoter && lacksWriteQuorum(voters, 1, votingNodes, site.FullNodes) {
 			return true
 		}
 	}

@@ -36,6 +36,7 @@ func newSiteController(view *siteView, status *StatusAggregator) *SiteController
 	c.handleInBackground(methodAcceptLostFiles, transport.ScopeSite, c.serveLossAcceptance)
 	c.handleInBackground(methodConsentToFence, transport.ScopeCluster, c.serveFenceConsent)
 	c.handleInBackground(methodDeliverMap, transport.ScopeSite, c.serveMapDelivery)
+	c.handleInBackground(methodGetBackupTime, transport.ScopeCluster, c.serveBackupTime)
 	return c
 }
 
@@ -45,17 +46,22 @@ func (c *SiteController) SetSiteMode(ctx context.Context, mode storeapi.SiteMode
 		return c.fenceAllNodes(ctx)
 	}
 	if mode == storeapi.ModeDraining && !c.isDraining() && !c.isFenced() {
-		if err := c.checkPeerNotDraining(); err != nil {
+		if err := c.checkPeerBeforeDrain(); err != nil {
 			return err
 		}
 	}
 	return c.options.SiteMap.SetSiteMode(ctx, mode)
 }
 
-// checkPeerNotDraining passes if the peer does not answer. Two concurrent drains can both pass: each then reports a takeover obstacle.
-func (c *SiteController) checkPeerNotDraining() error {
-	if c.status.fetchPeerSummary().isDraining() {
+// checkPeerBeforeDrain passes if the peer does not answer, because this site then keeps its homes and its traffic.
+// Two concurrent drains can both pass: each then reports a takeover obstacle.
+func (c *SiteController) checkPeerBeforeDrain() error {
+	peer := c.status.fetchPeerSummary()
+	if peer.isDraining() {
 		return problem.Errorf(problem.InvalidTransition, "site %[1]s is draining, so it cannot take over; run 'serafin site resume %[1]s' first", c.site.GetPeer())
+	}
+	if obstacle := peer.findServiceObstacle(c.options.ShardCount); obstacle != "" {
+		return problem.Errorf(problem.InvalidTransition, "%s: site %s %s", storeapi.DetailDrainPostponed, c.site.GetPeer(), obstacle)
 	}
 	return nil
 }

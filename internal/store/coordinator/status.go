@@ -10,6 +10,7 @@ func (s *Summary) addSummary(other *Summary) {
 	s.Shards = append(s.Shards, other.Shards...)
 	s.FullNodes = append(s.FullNodes, other.FullNodes...)
 	s.ExhaustedNodes = append(s.ExhaustedNodes, other.ExhaustedNodes...)
+	s.LowSpaceNodes = append(s.LowSpaceNodes, other.LowSpaceNodes...)
 	s.NonvotingReplicas = append(s.NonvotingReplicas, other.NonvotingReplicas...)
 	s.ArchiveViews = append(s.ArchiveViews, other.ArchiveViews...)
 	s.SpaceMarginCount += other.SpaceMarginCount

@@ -69,7 +69,8 @@ func (a *StatusAggregator) GetStatus(context.Context) (storeapi.Status, error) {
 			}
 		}
 		if status.Mode == storeapi.ModeDraining {
-			status.TakeoverObstacle = cmp.Or(findTakeoverObstacle(peer, len(a.options.GetPeerNodes())), findDrainArchiveObstacle(local, peer))
+			status.TakeoverObstacle = cmp.Or(findTakeoverObstacle(peer, len(a.options.GetPeerNodes())), findDrainArchiveObstacle(local, peer),
+				findSyncObstacle(local, peer, a.options.ShardCount))
 			if peer.isDraining() {
 				status.TakeoverObstacle = "the other site is draining too; run 'serafin site resume' for one of them"
 			}
@@ -138,6 +139,9 @@ func (a *StatusAggregator) collectStatusSummary(includesRepair bool) *Summary {
 	go func() { counts <- a.options.Files.Coverage.CountUncovered(context.Background()) }()
 	summary := a.collectSiteSummary(includesRepair)
 	summary.UncoveredFileGroups = int32(<-counts)
+	summary.UnwritableFileGroups = int32(a.options.SiteMap.GetMap().CountUnwritableFileGroups(func(node ids.NodeID) bool {
+		return slices.Contains(summary.LiveNodes, uint32(node))
+	}))
 	return summary
 }
 
@@ -194,6 +198,9 @@ func (a *StatusAggregator) serveNodeSummary(payload []byte) ([]byte, error) {
 	}
 	if a.options.IsDiskFull() {
 		summary.FullNodes = []uint32{uint32(a.options.Transport.GetSelf())}
+	}
+	if a.options.Shards.IsSpaceLow() {
+		summary.LowSpaceNodes = summary.FullNodes
 	}
 	if a.options.Files.IsSpaceExhausted() {
 		summary.ExhaustedNodes = summary.FullNodes

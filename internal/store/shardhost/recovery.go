@@ -80,7 +80,7 @@ func (h *Host) ListRecoveryWaits(ctx context.Context) []string {
 		return slices.Sorted(slices.Values(waits))
 	}
 	// A follower without space may be unable to store a seed, so only its leader can tell whether the shard serves.
-	siteMap, isSpaceLow := h.options.GetMap(), h.options.IsSpaceLow != nil && h.options.IsSpaceLow()
+	siteMap, isSpaceLow := h.options.GetMap(), h.IsSpaceLow()
 	for id := range ids.Shard(h.options.ShardCount) {
 		isExpected := slices.Contains(siteMap.GetShardNodes(id), h.router.self) && !siteMap.IsShardMoving(id)
 		if hosted := h.findReplica(id); isExpected && (hosted == nil || hosted.group.GetLeader() == 0 || !hosted.canServe.Load() && !isSpaceLow) {
@@ -181,3 +181,6 @@ func (r *hostedReplica) inspectGroup(ctx context.Context, awaitsVoters bool) (sh
 		FollowsDeclaration: status.RestartEpoch == 0 && r.host.options.GetMap().FollowsDeclaration(r.shard, r.group.GetGeneration()),
 	}, err
 }
+
+// IsSpaceLow reports whether the shards that this node leads store no step.
+func (h *Host) IsSpaceLow() bool { return h.options.IsSpaceLow != nil && h.options.IsSpaceLow() }
