@@ -8,8 +8,15 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cluster/sitemap"
-	"serafin.example/store/internal/server/diagnostics"
 )
+
+const statusPath = "/v1/admin/status"
+
+// versionReport is the part of the body of statusPath that describes the cluster version.
+type versionReport struct {
+	ClusterVersion clusterversion.Version `json:"cluster_version"`
+	UpgradeBlocker ids.NodeID             `json:"upgrade_awaits"`
+}
 
 // checkRemovalIsAudited fails if node is down while a node of release 0.2 runs at its site. As the leader of the site map,
 // that one would remove node without an audit of the files. The check cannot be on the server, which may be that node.
@@ -26,7 +33,7 @@ func (c *NodeClient) checkRemovalIsAudited(ctx context.Context, node ids.NodeID)
 		if status := site.FindNode(id); err != nil || status == nil || !status.IsUp {
 			continue
 		}
-		report, err := clusterclient.CallNode[diagnostics.VersionReport](ctx, c.admin, member.URL, diagnostics.StatusPath, nil)
+		report, err := clusterclient.CallNode[versionReport](ctx, c.admin, member.URL, statusPath, nil)
 		switch {
 		case err != nil:
 		case report.ClusterVersion >= clusterversion.ExtendedRules:

@@ -114,7 +114,7 @@ func TestFewBytesToASlowNodeAreNoCongestion(t *testing.T) {
 	links := &Links{}
 	state := links.getLink(serverID)
 	state.recordOutcome(nil, state.recordWriteStart(64, transport.ChannelBulk).Add(-time.Hour), 64)
-	state.recordWriteStart(minQueueBytes - 1, transport.ChannelBulk)
+	state.recordWriteStart(minQueueBytes-1, transport.ChannelBulk)
 	require.False(t, links.IsCongested(serverID))
 	state.recordWriteStart(1, transport.ChannelBulk)
 	require.True(t, links.IsCongested(serverID))

@@ -22,7 +22,7 @@ type localOwedCheck struct {
 // settleLocalFiles replaces the fetch while the peer is gone: it settles the records whose files this site has, such as
 // those that a merge appends. The rest is then what the site lacks. A pass starts only if the owed list has changed.
 func (d *owedFileFetcher) settleLocalFiles() {
-	check, recordCount := &d.localCheck, int64(d.machine.header.Owed.GetRecordCount())
+	check, recordCount := &d.localCheck, d.machine.header.Owed.GetRecordCount()
 	if recordCount == 0 {
 		*check = localOwedCheck{}
 		return
