@@ -164,8 +164,8 @@ func (p *Policy) NewPlacement(name string, nowUnixMicro int64) *Policy {
 }
 
 // PlaceHold returns the change that places a hold. It renews an active one, so that no release in flight ends it.
-// The change is empty if p has placement already, or any placement of name that followed the read with seenRevision,
-// because that may be another attempt of the same call. placement is nil below cluster version 6.
+// The change is empty if p has placement already. It fails if name was placed and released after the read with seenRevision,
+// because that may have been another attempt of the same call. placement is nil below cluster version 6.
 func (p *Policy) PlaceHold(name string, placement *Placement, seenRevision, nowUnixMicro int64) (*Policy, *problem.Error) {
 	change := p.NewPlacement(name, nowUnixMicro)
 	switch hold := p.FindHold(name); {
@@ -173,7 +173,7 @@ func (p *Policy) PlaceHold(name string, placement *Placement, seenRevision, nowU
 		return change, p.CheckHoldCount(name)
 	case hold.findPlacement(placement.WriterId).GetPlacedSequence() >= placement.PlacedSequence:
 		return &Policy{}, nil
-	case hold.GetPlacedRevision() > seenRevision:
+	case hold.checkPlacement(seenRevision) != nil:
 		return &Policy{}, hold.checkPlacement(seenRevision)
 	}
 	change.Restrictions[0].Placements = []*Placement{placement}

@@ -129,16 +129,22 @@ func TestLegacyHoldOfOtherClusterOutlastsUnrelatedRelease(t *testing.T) {
 	require.Empty(t, Join(related, restored, restored.ReassignOutrankedPlacements(related, 7)).ListHolds())
 }
 
-func TestLateAttemptOfPlacementChangesNothing(t *testing.T) {
+func TestConditionalPlacementOutlastsReleaseThatHasNotReadIt(t *testing.T) {
 	held := placeHold(t, nil, NewPlacementSource().NewPlacement(), 10)
 	change, failure := held.PlaceHold("case", NewPlacementSource().NewPlacement(), 0, 20)
-	require.True(t, failure == nil && held.Includes(change))
-	released := releaseHold(held)
-	_, failure = released.PlaceHold("case", NewPlacementSource().NewPlacement(), 0, 20)
+	require.Nil(t, failure)
+	renewed := Join(held, change)
+	require.ErrorContains(t, renewed.CheckRelease(renewed.FindHold("case"), held.GetRevision()), "was placed at revision 20")
+	require.Equal(t, []string{"case"}, Join(renewed, releaseHold(held)).ListHolds())
+}
+
+func TestLateAttemptOfPlacementChangesNothing(t *testing.T) {
+	released := releaseHold(placeHold(t, nil, NewPlacementSource().NewPlacement(), 10))
+	_, failure := released.PlaceHold("case", NewPlacementSource().NewPlacement(), 0, 20)
 	require.Equal(t, problem.VersionConflict, failure.Code)
 	_, failure = TenantUpdate{Holds: []string{"case"}}.ApplyTo(released, NewPlacementSource().NewPlacement(), 20)
 	require.Equal(t, problem.VersionConflict, failure.Code)
-	change, failure = released.PlaceHold("case", NewPlacementSource().NewPlacement(), released.GetRevision(), 20)
+	change, failure := released.PlaceHold("case", NewPlacementSource().NewPlacement(), released.GetRevision(), 20)
 	require.Nil(t, failure)
 	require.Equal(t, []string{"case"}, Join(released, change).ListHolds())
 }
