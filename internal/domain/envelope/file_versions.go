@@ -2,6 +2,7 @@ package envelope
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -27,7 +28,8 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, filesByVersion it
 	if !r.ReplacesFiles() && (!versions.tracksReattachedFiles || len(r.Files) == 0 || s.preconditionHash == 0) {
 		return nil
 	}
-	versions.replacedBy, versions.hashesByName, versions.isNameGuarded = map[ids.Hash]replacement{}, map[string][]ids.Hash{}, map[string]bool{}
+	versions.replacedBy, versions.replacedUnderName = map[ids.Hash]replacement{}, map[ids.Hash]map[string]replacement{}
+	versions.contentsByName, versions.isNameGuarded = map[string][]attachedContent{}, map[string]bool{}
 	for stepVersion, stepFiles := range filesByVersion {
 		versions.applyFiles(stepFiles, stepVersion)
 	}
@@ -35,7 +37,8 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, filesByVersion it
 		if !file.hasPrecondition() {
 			continue
 		}
-		switch replaced, isKnown := versions.replacedBy[toHash(file.Replaces)]; {
+		_, isKnown := versions.replacedBy[toHash(file.Replaces)]
+		switch replaced := versions.getReplacement(toHash(file.Replaces), file.Name); {
 		case !isKnown:
 			return problem.Errorf(problem.VersionConflict, "files[%d].replaces is %x, which is not a file of the envelope", index, file.Replaces)
 		case replaced.successor != nil:
@@ -59,68 +62,91 @@ func (r replacement) String() string {
 	return fmt.Sprintf("step %d has already replaced by %q with sha256 %x", r.stepVersion, r.successor.Name, r.successor.Sha256)
 }
 
+type attachedContent struct {
+	hash ids.Hash
+	// isReattached means that an earlier step had added the content.
+	isReattached bool
+}
+
 // fileVersions is the fold of an envelope's files. It is no part of State, so that only envelopes with a precondition pay for it.
 type fileVersions struct {
 	tracksReattachedFiles bool
 	replacedBy            map[ids.Hash]replacement
-	// hashesByName lists the contents that the next new file of each name replaces.
-	hashesByName map[string][]ids.Hash
+	// replacedUnderName applies only to files with that name, because the content is also a version of another document.
+	replacedUnderName map[ids.Hash]map[string]replacement
+	// contentsByName lists the contents that the next new file of each name replaces.
+	contentsByName map[string][]attachedContent
 	// isNameGuarded is true once a file of that name has replaced another by its precondition.
 	isNameGuarded map[string]bool
 }
 
 // applyFiles lets new content without Replaces replace the earlier files of the same name, so that the precondition
-// also detects the steps of clients that do not use it. So does the name's earlier content, if no precondition protects its successor.
+// also detects the steps of clients that do not use it. Known content without Replaces neither replaces a file nor becomes current.
 func (v fileVersions) applyFiles(files []*File, stepVersion uint32) {
 	var added, reattached []*File
 	for _, file := range files {
-		hash := toHash(file.Sha256)
-		replaced, isKnown := v.replacedBy[hash]
-		isReverted := v.tracksReattachedFiles && replaced.successor != nil && !replaced.successor.hasPrecondition() &&
-			!v.isNameGuarded[file.Name] && slices.Contains(v.hashesByName[file.Name], hash)
-		switch {
+		switch _, isKnown := v.replacedBy[toHash(file.Sha256)]; {
 		case file.changesVersion(), file.hasPrecondition() && !v.tracksReattachedFiles:
 			v.markReplaced(toHash(file.Replaces), replacement{stepVersion, file})
 			v.isNameGuarded[file.Name] = true
-		case isKnown && (file.hasPrecondition() || !isReverted || file.Name == ""):
+		case isKnown:
 			reattached = append(reattached, file)
 			continue
 		case file.Name != "":
-			for _, earlier := range v.hashesByName[file.Name] {
-				v.markReplaced(earlier, replacement{stepVersion, file})
+			for _, earlier := range v.contentsByName[file.Name] {
+				if earlier.isReattached {
+					v.markReplacedUnderName(earlier.hash, replacement{stepVersion, file})
+				} else {
+					v.markReplaced(earlier.hash, replacement{stepVersion, file})
+				}
 			}
 			if !v.tracksReattachedFiles {
-				delete(v.hashesByName, file.Name)
+				delete(v.contentsByName, file.Name)
 			}
 		}
 		added = append(added, file)
 	}
 	for _, file := range added {
-		v.replacedBy[toHash(file.Sha256)] = replacement{}
+		hash := toHash(file.Sha256)
+		v.replacedBy[hash], v.contentsByName[file.Name] = replacement{}, append(v.contentsByName[file.Name], attachedContent{hash: hash})
+		delete(v.replacedUnderName, hash)
 	}
 	if v.tracksReattachedFiles {
-		added = append(added, reattached...)
-	}
-	for _, file := range added {
-		v.hashesByName[file.Name] = append(v.hashesByName[file.Name], toHash(file.Sha256))
+		for _, file := range reattached {
+			v.contentsByName[file.Name] = append(v.contentsByName[file.Name], attachedContent{hash: toHash(file.Sha256), isReattached: true})
+		}
 	}
 }
 
-func (v fileVersions) isCurrent(hash ids.Hash) bool { return v.replacedBy[hash].successor == nil }
+// getReplacement returns zero if a file with name may replace hash.
+func (v fileVersions) getReplacement(hash ids.Hash, name string) replacement {
+	return cmp.Or(v.replacedUnderName[hash][name], v.replacedBy[hash])
+}
 
 func (v fileVersions) markReplaced(hash ids.Hash, by replacement) {
-	if v.isCurrent(hash) {
+	if v.replacedBy[hash].successor == nil {
 		v.replacedBy[hash] = by
 	}
+}
+
+func (v fileVersions) markReplacedUnderName(hash ids.Hash, by replacement) {
+	if v.getReplacement(hash, by.successor.Name).successor != nil {
+		return
+	}
+	if v.replacedUnderName[hash] == nil {
+		v.replacedUnderName[hash] = map[string]replacement{}
+	}
+	v.replacedUnderName[hash][by.successor.Name] = by
 }
 
 // checkLastFiles takes the files of the last step. Signers take the last file of a name for its current version.
 func (v fileVersions) checkLastFiles(files []*File) *problem.Error {
 	isChecked := map[string]bool{"": true}
 	for index, file := range slices.Backward(files) {
-		hash := toHash(file.Sha256)
-		if !isChecked[file.Name] && v.isNameGuarded[file.Name] && !v.isCurrent(hash) && slices.ContainsFunc(v.hashesByName[file.Name], v.isCurrent) {
-			return problem.Errorf(problem.VersionConflict, "files[%d] would become the newest version of %q, but %s; attach it under another name", index, file.Name, v.replacedBy[hash])
+		replaced := v.getReplacement(toHash(file.Sha256), file.Name)
+		isCurrent := func(content attachedContent) bool { return v.getReplacement(content.hash, file.Name).successor == nil }
+		if !isChecked[file.Name] && v.isNameGuarded[file.Name] && replaced.successor != nil && slices.ContainsFunc(v.contentsByName[file.Name], isCurrent) {
+			return problem.Errorf(problem.VersionConflict, "files[%d] would become the newest version of %q, but %s; attach it under another name", index, file.Name, replaced)
 		}
 		isChecked[file.Name] = true
 	}

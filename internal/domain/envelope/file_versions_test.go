@@ -75,9 +75,10 @@ func TestReattachedFileCountsUnderItsNameFromCorrectedRules(t *testing.T) {
 		steps                         [][]*File
 		expectedBefore, expectedAfter []byte
 	}{
-		"new file of its second name": {[][]*File{{newFileVersion("copy", 1, 0)}, {newFileVersion("copy", 3, 0)}}, []byte{1, 2, 3}, []byte{2, 3}},
+		"new file of its second name": {[][]*File{{newFileVersion("copy", 1, 0)}, {newFileVersion("copy", 3, 0)}}, []byte{1, 2, 3}, []byte{1, 2, 3}},
+		"annex under the lease name":  {[][]*File{{newFileVersion("lease", 2, 0)}, {newFileVersion("lease", 3, 0)}}, []byte{2, 3}, []byte{3}},
 		"shown beside its successor":  {[][]*File{{newFileVersion("lease", 3, 1), newFileVersion("shown", 1, 1)}}, []byte{1, 2, 3}, []byte{2, 3}},
-		"last of an unguarded name":   {[][]*File{{newFileVersion("lease", 3, 0)}, {newFileVersion("lease", 1, 0)}}, []byte{2, 3}, []byte{1, 2}},
+		"last of an unguarded name":   {[][]*File{{newFileVersion("lease", 3, 0)}, {newFileVersion("lease", 1, 0)}}, []byte{2, 3}, []byte{2, 3}},
 		"replaced, with a new name":   {[][]*File{{newFileVersion("lease", 3, 0)}, {newFileVersion("shown", 1, 0)}}, []byte{2, 3}, []byte{2, 3}},
 		"successor with another name": {[][]*File{{newFileVersion("signed", 3, 1)}, {newFileVersion("lease", 1, 0)}}, []byte{2, 3}, []byte{2, 3}},
 		"two documents with one name": {[][]*File{{newFileVersion("shown", 1, 0)}, {newFileVersion("shown", 2, 0)}}, []byte{1, 2}, []byte{1, 2}},
@@ -86,6 +87,28 @@ func TestReattachedFileCountsUnderItsNameFromCorrectedRules(t *testing.T) {
 		require.Equal(t, test.expectedBefore, listCurrentFiles(t, e, clusterversion.ExtendedRules), name)
 		require.Equal(t, test.expectedAfter, listCurrentFiles(t, e, clusterversion.CorrectedRules), name)
 	}
+}
+
+func TestNewFileOfSecondNameConflictsOnlyUnderThatName(t *testing.T) {
+	e := newLeaseEnvelope(t, []*File{newFileVersion("copy", 1, 0)}, []*File{newFileVersion("copy", 3, 0)})
+	checkSignature := func(name string) *problem.Error {
+		request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion(name, 4, 1)}}
+		return e.CheckReplacedFiles(request, NewLimits(clusterversion.CorrectedRules), e.iterateFiles)
+	}
+	require.Nil(t, checkSignature("lease"))
+	require.ErrorContains(t, checkSignature("copy"), `step 3 has already replaced by "copy" with sha256 0303`)
+	e.appendStep(t, &Request{Type: typeView, PartyId: "p1", Files: []*File{newFileVersion("lease", 1, 3)}})
+	require.Nil(t, checkSignature("copy"), "a precondition has restored the content")
+}
+
+func TestReattachedOriginalStaysReplaced(t *testing.T) {
+	e := newLeaseEnvelope(t, []*File{newFileVersion("lease", 3, 0)}, []*File{newFileVersion("lease", 1, 0)})
+	checkSignature := func(replacedContent byte) *problem.Error {
+		request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion("lease", 4, replacedContent)}}
+		return e.CheckReplacedFiles(request, NewLimits(clusterversion.CorrectedRules), e.iterateFiles)
+	}
+	require.Nil(t, checkSignature(3))
+	require.ErrorContains(t, checkSignature(1), `step 2 has already replaced by "lease" with sha256 0303`)
 }
 
 func TestReplacedFileCannotBecomeTheLastOfItsName(t *testing.T) {

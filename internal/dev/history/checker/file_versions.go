@@ -10,35 +10,46 @@ import (
 // fileVersions follows an envelope's files. The recorder names a file by its index in its step, and only the first can have a precondition.
 type fileVersions struct {
 	// isCurrent has a key for each known content.
-	isCurrent, isReplacedByPrecondition map[client.Hash]bool
-	contentsByName                      map[int][]client.Hash
+	isCurrent map[client.Hash]bool
+	// isReplacedUnderFirstName marks the contents that only a file with another name could still replace.
+	isReplacedUnderFirstName map[client.Hash]bool
+	// addedByName has the contents that were new or restored under each name.
+	addedByName map[int][]client.Hash
+	// firstFiles has the content of each step's first file.
+	firstFiles []client.Hash
 	// isFirstNameGuarded is set once a first file has replaced another by its precondition.
 	isFirstNameGuarded bool
 }
 
 func (v *fileVersions) addStep(hashes []client.Hash, replaced client.Hash) {
-	var added []client.Hash
+	var addedNames []int
 	for name, hash := range hashes {
-		isCurrent, isKnown := v.isCurrent[hash]
-		hasPrecondition, isGuarded := name == 0 && replaced != client.Hash{}, name == 0 && v.isFirstNameGuarded
-		switch {
-		case hasPrecondition && hash != replaced:
-			v.isCurrent[replaced], v.isReplacedByPrecondition[replaced], v.isFirstNameGuarded = false, true, true
-		case !isKnown, !hasPrecondition && !isCurrent && !isGuarded && !v.isReplacedByPrecondition[hash] && slices.Contains(v.contentsByName[name], hash):
-			for _, earlier := range v.contentsByName[name] {
+		switch _, isKnown := v.isCurrent[hash]; {
+		case name == 0 && replaced != client.Hash{} && hash != replaced:
+			v.isCurrent[replaced], v.isFirstNameGuarded = false, true
+		case isKnown:
+			continue
+		default:
+			for _, earlier := range v.addedByName[name] {
 				v.isCurrent[earlier] = false
 			}
-		default:
-			continue
+			if name == 0 {
+				for _, earlier := range v.firstFiles {
+					v.isReplacedUnderFirstName[earlier] = true
+				}
+			}
 		}
-		added = append(added, hash)
+		addedNames = append(addedNames, name)
 	}
-	for _, hash := range added {
-		v.isCurrent[hash], v.isReplacedByPrecondition[hash] = true, false
+	for _, name := range addedNames {
+		hash := hashes[name]
+		v.isCurrent[hash], v.isReplacedUnderFirstName[hash], v.addedByName[name] = true, false, append(v.addedByName[name], hash)
 	}
-	for name, hash := range hashes {
-		v.contentsByName[name] = append(v.contentsByName[name], hash)
-	}
+	v.firstFiles = append(v.firstFiles, hashes[:min(len(hashes), 1)]...)
+}
+
+func (v *fileVersions) isCurrentUnderFirstName(hash client.Hash) bool {
+	return v.isCurrent[hash] && !v.isReplacedUnderFirstName[hash]
 }
 
 // allowsReplacement reports whether the file that request replaces, if any, is current, and its first file hides no current version of a guarded name.
@@ -46,11 +57,11 @@ func (s state) allowsReplacement(request *history.Request) bool {
 	if len(request.Files) == 0 {
 		return true
 	}
-	versions := &fileVersions{isCurrent: map[client.Hash]bool{}, isReplacedByPrecondition: map[client.Hash]bool{}, contentsByName: map[int][]client.Hash{}}
+	versions := &fileVersions{isCurrent: map[client.Hash]bool{}, isReplacedUnderFirstName: map[client.Hash]bool{}, addedByName: map[int][]client.Hash{}}
 	for _, step := range s.steps {
 		versions.addStep(step.FileHashes, step.Replaces)
 	}
-	if request.Replaces != (client.Hash{}) && !versions.isCurrent[request.Replaces] {
+	if request.Replaces != (client.Hash{}) && !versions.isCurrentUnderFirstName(request.Replaces) {
 		return false
 	}
 	var hashes []client.Hash
@@ -58,6 +69,5 @@ func (s state) allowsReplacement(request *history.Request) bool {
 		hashes = append(hashes, file.Hash)
 	}
 	versions.addStep(hashes, request.Replaces)
-	return !versions.isFirstNameGuarded || versions.isCurrent[hashes[0]] ||
-		!slices.ContainsFunc(versions.contentsByName[0], func(hash client.Hash) bool { return versions.isCurrent[hash] })
+	return !versions.isFirstNameGuarded || versions.isCurrentUnderFirstName(hashes[0]) || !slices.ContainsFunc(versions.firstFiles, versions.isCurrentUnderFirstName)
 }
