@@ -1,12 +1,14 @@
 # Bugs
 
-One row per id. A bug counts as open while any part of it is. The state `assumption` closes a bug by an [argument](../docs/guarantees.md#assumptions) that no rule can fix it;
-that also covers the restores without a trace of U3, and the fork of U4. The tests that expected those failures, which the entries still name, are in `04f48ff`. Z ids are bugs of `04f48ff`, found by models. K and N ids are bugs of `05315de`, U ids those of the unreleased recovery code, and T ids
-gaps in the checks. CI ids were found by the test suite. Each other prefix stands for one [tester](independent-tests.md) or one piece of work,
-which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature and a rate. TP3 is the [cost](bugs/recover-replaces-replica-at-version-1.md) of the fix of TK2.
+One row per id. A bug counts as open while any part of it is, and then has a test that is expected to fail.
+G ids are bugs of `d58896e5` that independent testers found before the work on release 0.4. HA, HB, HC, HE, HF, HL, HM, HQ and HR ids were found during that work, some of them in its own fixes.
+Z ids are bugs of `04f48ff`. K and N ids are bugs of `05315de`, U ids those of the unreleased recovery code, and T ids gaps in the checks. CI ids were found by the test suite.
+Each other prefix stands for one [tester](independent-tests.md) or one piece of work, which the entry names. All finders are models.
+CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature and a rate. TP3 is the [cost](bugs/recover-replaces-replica-at-version-1.md) of the fix of TK2.
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
+| GE12 | open | `TestQuotaCountsRecords` | [quota-ignores-records](bugs/quota-ignores-records.md) |
 | OV1 | open | | [minimum-window](minimum-window.md) |
 | SN1 | open | | [Waits of over 1 s before the verdict on a slow node](hedges.md#not-solved) |
 | Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope` | [power-cuts](power-cuts.md) |
@@ -28,6 +30,173 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TK1 | open | `TestChangeOfPermissionsIsNoRestore` | [chmod-looks-like-restore](bugs/chmod-looks-like-restore.md) |
 | TW3 | open | `TestRowIsAcceptedInACutThatDropsTheDenialReply` | [cut-drops-denial-reply](bugs/cut-drops-denial-reply.md) |
 | TW2 | open | `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
+| DR2 | open | `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers`, `TestNodeThatIsRestoredWithItsMemoryCompletesNoFreshnessRound`, `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` | [restore-without-evidence](bugs/restore-without-evidence.md) |
+| K43 | open | `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNodeAfterTheCut`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bugs/verify-without-keys.md), [removed-node-certificate](bugs/removed-node-certificate.md) |
+| GO11 | fixed | `TestDecommissionKeepsTheOnlyDisksOfAnEnvelope` | [decommission-gave-up-only-disks](bugs/decommission-gave-up-only-disks.md) |
+| GO10 | fixed | `TestShardWaitsForAReplacedVoterUntilItReturns` | [replacement-ended-wait-for-disk](bugs/replacement-ended-wait-for-disk.md) |
+| GK6 | fixed | `TestOnlyAConfirmedLossGivesUpTheVotersOfAnEnvelope` | [replaced-machines-lost-envelopes](bugs/replaced-machines-lost-envelopes.md) |
+| GK7 | fixed | `TestOnlyAConfirmedLossGivesUpTheVotersOfAnEnvelope` | [recover-gave-up-replaced-machines](bugs/recover-gave-up-replaced-machines.md) |
+| GK9 | fixed | `TestOnlyAConfirmedLossGivesUpTheVotersOfAnEnvelope` | [recover-ignored-stopped-voters](bugs/recover-ignored-stopped-voters.md) |
+| GO14 | fixed | `TestShardWaitsForAReplacedVoterUntilItReturns` | [retired-shard-forgot-down-node](bugs/retired-shard-forgot-down-node.md) |
+| GF1 | fixed | `TestDecommissionKeepsTheNodeWithTheLastIntactCopy`, `TestMisplacedFileCountsAsCopiedOnceAWriteQuorumHasReadIt` | [decommission-removes-last-intact-copy](bugs/decommission-removes-last-intact-copy.md) |
+| GL7 | fixed | `TestHandoffKeepsACopyUntilAllReplicasHaveReadTheirs` | [handoff-deletes-last-readable-copy](bugs/handoff-deletes-last-readable-copy.md) |
+| GV18 | fixed | `TestDeclarationNeedsTheLocationToWhichTheArchiveWasMoved`, `TestSiteOnDisksFromBeforeAMoveAwaitsTheNewLocation`, `TestPeerKnowsOfAMoveOnceAnIdleSiteIsInSync`, `TestUpgradeScrubsAnArchiveAndOutdatesItsFormerLocation`, `TestOnlyTheLatestCopyOfAnArchiveEndsTheWaitForIt` | [declaration-trusts-abandoned-archive](bugs/declaration-trusts-abandoned-archive.md) |
+| GX9 | fixed | `TestMoveToAnotherServerIsReadBackBeforeTheSiteIsInSync` | [audit-checks-former-endpoint](bugs/audit-checks-former-endpoint.md) |
+| GE4 | fixed | `TestBundleSettlesOwedFilesOnlyAfterItWasReadBack`, `TestUpgradeScrubsAnArchiveAndOutdatesItsFormerLocation` | [catch-up-bundle-never-read](bugs/catch-up-bundle-never-read.md) |
+| GV4 | fixed | `TestSiteWithALostArchiveIsNotInSyncAndStopsADrain` | [lost-archive-in-sync](bugs/lost-archive-in-sync.md) |
+| GV5 | fixed | `TestReplacedArchiveCountsAsDamagedUntilItIsComplete` | [replaced-archive-reports-no-damage](bugs/replaced-archive-reports-no-damage.md) |
+| GF9 | fixed | `TestRebuildKeepsAnUploadWhoseCopiesWereRepairedAndRestored`, `TestRepairFromOneConfirmedCopyTakesTheProofOfThePeerSite` | [rebuild-omits-restored-uploads](bugs/rebuild-omits-restored-uploads.md) |
+| GB18 | fixed | `TestTakeoverInsideARestoredChainNeitherExpiresNorSignsIt`, `TestRepeatedRestoreCompletesTheEnvelopesThatAFailoverHasSplit` | [takeover-splits-restored-chain](bugs/takeover-splits-restored-chain.md) |
+| GL4 | fixed | `TestTakeoverInsideARestoredChainNeitherExpiresNorSignsIt`, `TestMergeOfAPartialChainStaysPartial` | [takeover-splits-merged-chain](bugs/takeover-splits-merged-chain.md) |
+| GL1 | fixed | `TestOutvotedSiteStaysOutvoted`, `TestDisputedExpiryNeitherExpiresNorAcceptsAnAction`, `TestDisputedEndOfRetentionAllowsNoPurge` | [outvoted-site-decides-the-time](bugs/outvoted-site-decides-the-time.md) |
+| GL6 | fixed | `TestDecommissionWaitsIfItsHostFailsAfterwards`, `TestNewGroupsBesideADeadHostGiveNoHostAMajority` | [decommission-gives-a-host-a-majority](bugs/decommission-gives-a-host-a-majority.md) |
+| GO8 | fixed | `TestDeadNeighborIsNoFailureDomainOfADecommission` | [dead-node-counts-as-a-domain](bugs/dead-node-counts-as-a-domain.md) |
+| GO1 | fixed | `TestReplacementInASiteOfSixLeavesThreeReplicas`, `TestMemberChangesLeaveOddGroupsWithoutAHostMajority` | [groups-stay-at-four-replicas](bugs/groups-stay-at-four-replicas.md) |
+| GO2 | fixed | `TestFiveReplicasShareAHostOnlyIfTheRacksRequireItAndAreThenCounted` | [uneven-racks-share-hosts](bugs/uneven-racks-share-hosts.md) |
+| GL8 | fixed | `TestMergedReleaseEndsOnlyThePlacementThatItHasRead`, `TestJoinKeepsEveryPlacementThatNoReleaseHasRead`, `TestRevisionOfLostHistoryReleasesNothing` | [old-release-ends-newer-hold](bugs/old-release-ends-newer-hold.md) |
+| GS11 | fixed | `TestTenantIDSelectsItsTenant`, `TestRevocationOfTenantIDRevokesItsTokens` | [hold-on-tenant-id-protects-nothing](bugs/hold-on-tenant-id-protects-nothing.md) |
+| GB4 | fixed | `TestRestoreEndsNoRestrictionOfItsTarget`, `TestLegacyHoldOfOtherClusterOutlastsUnrelatedRelease` | [restore-ends-hold-of-target](bugs/restore-ends-hold-of-target.md) |
+| GB12 | fixed | `TestBackupTakesReleaseOnlyOnceBothSitesHaveIt`, `TestBackupKeepsHoldWhoseReleaseTheClusterHasLost`, `TestBackupFollowsClusterExceptForLostPlacements` | [backup-drops-hold-that-cluster-keeps](bugs/backup-drops-hold-that-cluster-keeps.md) |
+| GE11 | fixed | `TestRestoreEndpointReleasesNoHold` | [restore-endpoint-releases-hold](bugs/restore-endpoint-releases-hold.md) |
+| GH4 | fixed | `TestRepeatedPlacementChangesNothing` | [repeated-placement-revives-hold](bugs/repeated-placement-revives-hold.md) |
+| GS5 | fixed | `TestTenantUpdateEndsOldRestrictionsAfterManyReleases`, `TestFullPolicyRefusesOnlyPlacements` | [release-of-old-tenant-hold-has-no-effect](bugs/release-of-old-tenant-hold-has-no-effect.md) |
+| GL9 | fixed | `TestOnlyClusterVersion5ForgetsReleases` | [damaged-disk-revives-released-hold](bugs/damaged-disk-revives-released-hold.md) |
+| GB22 | fixed | `TestRestoreOfPurgedEnvelopeOmitsItsReleasedHold` | [restore-revives-hold-of-purged-envelope](bugs/restore-revives-hold-of-purged-envelope.md) |
+| GB3 | fixed | `TestBackupIsIncompleteWhileOnlyExpressCopiesHaveSteps` | [complete-run-omits-express-copies](bugs/complete-run-omits-express-copies.md) |
+| GE3 | fixed | `TestBackupIsIncompleteWhileShardMayLackEnvelopes` | [complete-run-of-doubted-shard](bugs/complete-run-of-doubted-shard.md) |
+| GB9 | fixed | `TestFollowerFailsWhileRepositoryIsEmptied`, `TestDirectoryRepositoryRefusesWritesWhileUnmounted` | [follower-fills-unmounted-directory](bugs/follower-fills-unmounted-directory.md) |
+| GX4 | fixed | `TestS3RefusesUploadThatChangesInTransit` | [upload-without-checksum](bugs/upload-without-checksum.md) |
+| GB2 | fixed | `TestIncrementalBackupStoresRestoredTombstones`, `TestBackupCursorIsVoidOnceAfterRiseToCorrectedRules` | [restored-tombstones-not-backed-up](bugs/restored-tombstones-not-backed-up.md) |
+| GB1 | fixed | `TestSlowRunDropsNoRecordOfLaterRun`, `TestVerifyNamesObjectThatWasPutBack`, `TestRepositoryOfFirstFormatIsReadAndRaised`, `TestRestoreEqualsClusterAfterRandomOverlappingAndKilledCommands` | [overlapping-runs-damage-inventory](bugs/overlapping-runs-damage-inventory.md) |
+| GB5 | fixed | `TestPolicyOfPurgedEnvelopeIsNeverDamage` | [killed-run-leaves-unrecorded-policy](bugs/killed-run-leaves-unrecorded-policy.md) |
+| GB10 | fixed | `TestMissingSealKeyOrPurgedBundleCostsNothingElse`, `TestDamagedSourceOrDescriptorCostsNoEnvelope`, `TestRepositoryOfFirstFormatIsReadAndRaised` | [damaged-source-blocks-repository](bugs/damaged-source-blocks-repository.md) |
+| GB21 | fixed | `TestPurgeOfForkHasTimeOfItsResolution`, `TestPruneCorrectsTombstoneWithTimeOfLastStep` | [resolved-purge-has-old-time](bugs/resolved-purge-has-old-time.md) |
+| GB13 | fixed | `TestDeletedFormerBranchIsReportedAfterItsEnvelopeChanges` | [deleted-former-branch-unreported](bugs/deleted-former-branch-unreported.md) |
+| GB7 | fixed | `TestFullRunReplacesDeletedSharedFile` | [full-run-keeps-missing-shared-file](bugs/full-run-keeps-missing-shared-file.md) |
+| GX8 | fixed | `TestErrorPageOfProxyProvesNoAbsence` | [proxy-404-counts-as-absence](bugs/proxy-404-counts-as-absence.md) |
+| GB6 | fixed | `TestRepeatedExportReplacesOnlyEarlierVersions` | [repeated-export-keeps-old-version](bugs/repeated-export-keeps-old-version.md) |
+| GB15 | fixed | `TestEveryReaderRefusesRepositoryWithoutCompleteRun` | [export-ignores-incomplete-repository](bugs/export-ignores-incomplete-repository.md) |
+| GB19 | fixed | `TestEveryReaderRefusesRepositoryWithoutCompleteRun` | [restore-accepts-incomplete-repository](bugs/restore-accepts-incomplete-repository.md) |
+| GC1 | fixed | `TestBulkVoidIsCompleteOnlyOnceTheReturnedSiteHasItsVoids`, `TestBulkVoidIsNotCompleteWhileASignedFileIsOwed` | [bulk-void-complete-at-one-site](bugs/bulk-void-complete-at-one-site.md) |
+| GC3 | fixed | `TestReattachedFileCountsUnderItsNameFromCorrectedRules`, `TestReplacedFileCannotBecomeTheLastOfItsName` | [reattached-file-is-not-tracked](bugs/reattached-file-is-not-tracked.md) |
+| GE1 | fixed | `TestIDThatIsAnAddressNamesNoOtherPerson` | [old-address-signs-as-an-id](bugs/old-address-signs-as-an-id.md) |
+| GS14 | fixed | `TestFullSpoolTakesEachRepairCommandOnce`, `TestChangesThatAnOutageRefusesHaveNoAuditRecord` | [full-audit-spool-blocks-repair](bugs/full-audit-spool-blocks-repair.md) |
+| GF4 | fixed | `TestWriteReplacesAnUnreadableCopy`, `TestStoreStartsWithAPackThatCannotBeOpened` | [unreadable-pack-is-never-repaired](bugs/unreadable-pack-is-never-repaired.md) |
+| GV2 | fixed | `TestLargeEnvelopeIsArchivedWithoutSpaceForItsBundle`, `TestRefusedSpoolWriteGivesTheSameBundle` | [bundle-spool-fills-disk](bugs/bundle-spool-fills-disk.md) |
+| GE19 | fixed | `TestMigrationWithoutTheWitnessServesAtBothSites` | [migration-waits-for-the-witness](bugs/migration-waits-for-the-witness.md) |
+| GE8 | fixed | `TestMigrationOfTheOnlyRunningSiteServesWithoutALossReport` | [migration-stops-the-survivor](bugs/migration-stops-the-survivor.md) |
+| GL2 | fixed | `TestSeparatedHalfOfASiteServesNoReplacedGroup`, `TestAnyTwoQuorumsOfASiteIntersect` | [half-site-serves-replaced-group](bugs/half-site-serves-replaced-group.md) |
+| GK4 | fixed | `TestSeparatedHalfOfASiteServesNoReplacedGroup`, `TestLostGroupCountsAsReplaced`, `TestReplacedGroupMeetsNoGroupCondition`, `TestRelayedCallKeepsTheGroupConditionOfItsCaller` | [replaced-group-serves-purged-envelopes](bugs/replaced-group-serves-purged-envelopes.md) |
+| GL5 | fixed | `TestSeparatedHalfOfASiteServesNoReplacedGroup` | [decommission-leaves-old-group-serving](bugs/decommission-leaves-old-group-serving.md) |
+| GK8 | fixed | `TestNodesThatMissedACommandDoNotContradictIt`, `TestNoRequestContradictsACommandUnderRandomFaults` | [fenced-site-acknowledges-writes](bugs/fenced-site-acknowledges-writes.md) |
+| GS9 | fixed | `TestNodesThatMissedACommandDoNotContradictIt`, `TestNoRequestContradictsACommandUnderRandomFaults` | [resumed-node-accepts-revoked-token](bugs/resumed-node-accepts-revoked-token.md) |
+| GS19 | fixed | `TestNodesThatMissedACommandDoNotContradictIt`, `TestNoRequestContradictsACommandUnderRandomFaults` | [resumed-node-ignores-new-quota](bugs/resumed-node-ignores-new-quota.md) |
+| GO12 | fixed | `TestSeparatedNodeApprovesNoStopOfAnInvitedNode` | [safe-to-stop-trusts-stale-map](bugs/safe-to-stop-trusts-stale-map.md) |
+| GF3 | fixed | `TestNodesThatJoinAGroupWithFormerCopiesAreNoProof` | [replaced-nodes-revive-purged-files](bugs/replaced-nodes-revive-purged-files.md) |
+| GF6 | fixed | `TestComparisonWithoutAnAnswerOfTheShardsDoesNotReviveAFile` | [comparison-revives-purged-files](bugs/comparison-revives-purged-files.md) |
+| GF2 | fixed | `TestUploadWithAWrongHashDoesNotReviveAFile` | [refused-upload-revives-purged-file](bugs/refused-upload-revives-purged-file.md) |
+| GF8 | fixed | `TestRepairOfADamagedCopyFetchesOnlyAFileThatExists` | [repair-revives-purged-file](bugs/repair-revives-purged-file.md) |
+| GL3 | fixed | `TestCopyWhoseUploadTimeIsAheadOfTheClockIsNoProof`, `TestUploadFromBeforeTheStartIsMeasuredByTheAgreedTime` | [wrong-clock-revives-purged-file](bugs/wrong-clock-revives-purged-file.md) |
+| GF5 | fixed | `TestCleanupDeletesADamagedCopyOfAPurgedFile` | [damaged-copy-of-deleted-file-stays](bugs/damaged-copy-of-deleted-file-stays.md) |
+| GD1 | fixed | `TestTombstonesOutliveAPackWithADamagedCopy` | [compaction-drops-needed-tombstones](bugs/compaction-drops-needed-tombstones.md) |
+| GV10 | fixed | `TestErasureRewritesAPackWithAnIncompleteBatch`, `TestNoPurgedBytesRemainOnceReportedAfterKillsDuringWrites` | [torn-write-outlasts-purge](bugs/torn-write-outlasts-purge.md) |
+| GE10 | fixed | `TestRefusedWritesToAPurgedEnvelopeDoNotDelayItsErasure`, `TestPinnedFileOfAPurgedEnvelopeHoldsBackTheWatermark`, `TestErasureFindsAFileWithoutQueueEntries` | [erasure-reported-before-cleanup](bugs/erasure-reported-before-cleanup.md) |
+| GV12 | fixed | `TestErasureRemovesAFileWhoseHeaderARebuildHasSkipped`, `TestErasureRemovesUnknownLogPacksButNoWriteInProgress` | [orphaned-pack-outlasts-purge](bugs/orphaned-pack-outlasts-purge.md) |
+| GV8 | fixed | `TestErasureIsReportedOnlyAfterTheUnfinishedBundlesAreGone`, `TestRebuiltSiteShowsAnEarlierPurgeUntilItsArchiveIsErased`, `TestListRemnants` | [unfinished-bundle-outlasts-purge](bugs/unfinished-bundle-outlasts-purge.md) |
+| GV15 | fixed | `TestErasureRemovesReplacedFiles` | [replaced-files-outlast-purge](bugs/replaced-files-outlast-purge.md) |
+| GV16 | fixed | `TestRebuiltSiteLeavesAnAbandonedConfiguredLocationEmpty` | [rebuild-attaches-abandoned-location](bugs/rebuild-attaches-abandoned-location.md) |
+| GF7 | fixed | `TestCompactionContinuesAfterAPackThatFails` | [one-pack-stops-compaction](bugs/one-pack-stops-compaction.md) |
+| GE2 | fixed | `TestOperatorTokenAloneRestoresNoUnsealedRecord`, `TestMalformedRecordIsListedAsSuch` | [restore-endpoint-forges-records](bugs/restore-endpoint-forges-records.md) |
+| GS1 | fixed | `TestFirstReadOfBackupHasAuditRecord` | [incomplete-backup-has-no-audit-record](bugs/incomplete-backup-has-no-audit-record.md) |
+| GS6 | fixed | `TestAuditRecordOfTenantUpdateNamesEveryHold` | [audit-record-omits-holds](bugs/audit-record-omits-holds.md) |
+| GS15 | fixed | `TestChangesThatAnOutageRefusesHaveNoAuditRecord` | [outage-floods-audit-log](bugs/outage-floods-audit-log.md) |
+| GS12 | fixed | `TestKeyChangeDuringLinkCutRepeatsNoRecordID` | [audit-record-id-listed-twice](bugs/audit-record-id-listed-twice.md) |
+| GH1 | fixed | `TestForwardedCreateThatTakesEffectIsNeverCalledNotApplied` | [forwarded-create-called-not-applied](bugs/forwarded-create-called-not-applied.md) |
+| GK1 | fixed | `TestForwardedCreateThatTakesEffectIsNeverCalledNotApplied` | [forwarded-create-called-not-applied](bugs/forwarded-create-called-not-applied.md) |
+| GH6 | fixed | `TestFeedWaitsForAnUndecidedCreateWithTheSameKey` | [catch-up-omits-duplicate-of](bugs/catch-up-omits-duplicate-of.md) |
+| GH7 | fixed | `TestGrantedStepStaysFinalAfterResyncAndTheNextDetach` | [resync-ends-finality](bugs/resync-ends-finality.md) |
+| GE18 | fixed | `TestRepeatAtOneURLNamesTheSitesOfEarlierAttempts`, `TestTransportDoesNotReplayACreate`, `TestHAProxyClosesTheRequestOfAPausedNodeAndMarksItsRepeat` | [load-balancer-duplicates-create](bugs/load-balancer-duplicates-create.md) |
+| GE5 | fixed | `TestConcurrentCallWithOneKeyReportsTheRunningAttempt` | [concurrent-calls-with-one-key](bugs/concurrent-calls-with-one-key.md) |
+| GC4 | fixed | `TestSessionReadFollowsEventsAndListItems` | [session-read-behind-event](bugs/session-read-behind-event.md) |
+| GS16 | fixed | `TestReleaseNeedsNoRevisionHeaderOverEitherProtocol` | [release-fails-over-http2](bugs/release-fails-over-http2.md) |
+| GC2 | fixed | `TestUnfinishedLineKeepsItsIdentity` | [import-second-line-wins](bugs/import-second-line-wins.md) |
+| GC8 | fixed | `TestParentOfALinkedWorkingDirectoryIsPhysical` | [import-reads-other-directory](bugs/import-reads-other-directory.md) |
+| GC10 | fixed | `TestFailureOfThisMachineIsNoVerdict`, `TestCommandsUnderUnusualSettings` | [import-exhausts-descriptors](bugs/import-exhausts-descriptors.md) |
+| GC12 | fixed | `TestCommandsUnderUnusualSettings` | [import-dry-run-disagrees](bugs/import-dry-run-disagrees.md) |
+| GE17 | fixed | `TestKeyOfAnImportIsReserved` | [create-takes-import-identity](bugs/create-takes-import-identity.md) |
+| GE13 | fixed | `TestLinkOfAPendingSealKeyIsValidUntilALaterRotation` | [link-refused-during-rotation](bugs/link-refused-during-rotation.md) |
+| GV17 | fixed | `TestHintOfADamagedBundleFindsAnIntactOne` | [hint-selects-damaged-bundle](bugs/hint-selects-damaged-bundle.md) |
+| GH5 | fixed | `TestUploadOfAnEvictedFileIsNotNew` | [evicted-file-counts-as-new](bugs/evicted-file-counts-as-new.md) |
+| GS3 | fixed | `TestUnlistedFilesOfAnOpenEnvelopeRefuseNoSigner`, `TestUploadsForAnEnvelopeThatIsNotOpenFillTheAllowance`, `TestDocumentOfAPurgedEnvelopeIsNoUnreferencedUpload` | [purged-files-count-as-unreferenced](bugs/purged-files-count-as-unreferenced.md) |
+| GC7 | fixed | `TestUnlistedFilesOfAnOpenEnvelopeRefuseNoSigner` | [conflicts-fill-the-allowance](bugs/conflicts-fill-the-allowance.md) |
+| GS20 | fixed | `TestListedFileAndRepeatedUploadAreAcceptedOverTheAllowance` | [repeat-is-refused-for-its-own-file](bugs/repeat-is-refused-for-its-own-file.md) |
+| GS18 | fixed | `TestMultipartCreateIsNotRefusedForItsOwnFiles` | [request-is-refused-for-its-own-parts](bugs/request-is-refused-for-its-own-parts.md) |
+| GS2 | fixed | `TestUploadThatTheOtherSiteListsLateStopsCounting` | [listed-file-still-counts](bugs/listed-file-still-counts.md) |
+| GS10 | fixed | `TestMeterReleasesMoreListedUploadsThanItKeeps` | [summed-uploads-stay-unreferenced](bugs/summed-uploads-stay-unreferenced.md) |
+| GC11 | fixed | `TestUploadAfterAVersionConflictNamesItsEnvelope` | [sign-by-address-uploads-without-envelope](bugs/sign-by-address-uploads-without-envelope.md) |
+| GS13 | fixed | `TestOldQuotaVerdictRefusesNoCreateBesideASlowMeter` | [old-quota-verdict](bugs/old-quota-verdict.md) |
+| GS8 | fixed | `TestListedFileAndRepeatedUploadAreAcceptedOverTheAllowance` | [post-of-listed-file-is-refused](bugs/post-of-listed-file-is-refused.md) |
+| GV6 | fixed | `TestRebuiltSiteAwaitsItsArchiveAlthoughNothingWasEvicted` | [rebuilt-site-forgets-archive](bugs/rebuilt-site-forgets-archive.md) |
+| GV7 | fixed | `TestPurgeDuringARebuildReportsNoLostFile` | [purge-in-rebuild-reports-loss](bugs/purge-in-rebuild-reports-loss.md) |
+| GV11 | fixed | `TestSlowAttachKeepsAConcurrentMove` | [overlapping-attach-reverts-move](bugs/overlapping-attach-reverts-move.md) |
+| GE20 | fixed | `TestAcceptedObjectLockPostponesAnErasureWithoutAFailure` | [object-lock-reports-failure](bugs/object-lock-reports-failure.md) |
+| GS21 | fixed | `TestRefusedUploadsDelayNoOtherTenant` | [refused-uploads-delay-other-tenants](bugs/refused-uploads-delay-other-tenants.md) |
+| GV1 | fixed | `TestUnreadableBundleIsWrittenAgain`, `TestUnreadableBundleNeitherBlocksADeclarationNorRemovesAStep` | [unreadable-bundle-never-repaired](bugs/unreadable-bundle-never-repaired.md) |
+| GV3 | fixed | `TestRecordOfAnEvictedEnvelopeTakesOneRequestToTheStore` | [evicted-record-reads-each-root](bugs/evicted-record-reads-each-root.md) |
+| GV13 | fixed | `TestHungArchiveBlocksNeitherItsReplacementNorItsReturn` | [hung-mount-blocks-replacement](bugs/hung-mount-blocks-replacement.md) |
+| GV14 | fixed | `TestHungArchiveBlocksNeitherItsReplacementNorItsReturn` | [hung-mount-blocks-downloads](bugs/hung-mount-blocks-downloads.md) |
+| GX1 | fixed | `TestOnlyStalledResponseTimesOut` | [stalled-response-hangs-backup](bugs/stalled-response-hangs-backup.md) |
+| GX5 | fixed | `TestListedPolicyThatIsNotFoundIsRepaired` | [listed-missing-policy-loops](bugs/listed-missing-policy-loops.md) |
+| GX2 | fixed | `TestTransientFailuresAreRetriedUntilTimeout` | [throttled-upload-ends-run](bugs/throttled-upload-ends-run.md) |
+| GX3 | fixed | `TestInterruptedDownloadsAreContinued` | [closed-download-ends-restore](bugs/closed-download-ends-restore.md) |
+| GB16 | fixed | `TestUnreadableObjectCostsOnlyWhatItHoldsAndIsNotGivenUp` | [unreadable-object-blocks-restore](bugs/unreadable-object-blocks-restore.md) |
+| GX6 | fixed | `TestForeignFilesStopOnlyVerify` | [foreign-file-blocks-restore](bugs/foreign-file-blocks-restore.md) |
+| GV9 | fixed | `TestCatchUpKeepsHotCopiesWithoutEviction` | [catch-up-omits-hot-copies](bugs/catch-up-omits-hot-copies.md) |
+| GE15 | fixed | `TestAttachRefusesAReadOnlyCopy` | [unit-blocks-directory-archive](bugs/unit-blocks-directory-archive.md) |
+| GX7 | fixed | `TestDirectoryStoreIgnoresDirectoriesOfFileSystem` | [lost-and-found-blocks-directory](bugs/lost-and-found-blocks-directory.md) |
+| GX11 | fixed | `TestFailedInitCanBeRepeated` | [failed-init-loses-key](bugs/failed-init-loses-key.md) |
+| GB8 | fixed | `TestRunBesideKilledPruneStoresSelfContainedBundles` | [killed-prune-stops-runs](bugs/killed-prune-stops-runs.md) |
+| GX10 | fixed | `TestClosedTerminalOrPipeLeavesNoBackupLock` | [closed-terminal-leaves-backup-lock](bugs/closed-terminal-leaves-backup-lock.md) |
+| GB11 | fixed | `TestPolicyOfPurgedEnvelopeIsNeverDamage`, `TestRepairReportsDamagedBundleOfPurgedEnvelope` | [damaged-purged-policy-blocks-prune](bugs/damaged-purged-policy-blocks-prune.md) |
+| GB14 | fixed | `TestInterruptedRestoreNamesEveryOpenEnvelope` | [interrupted-restore-omits-open-names](bugs/interrupted-restore-omits-open-names.md) |
+| GB20 | fixed | `TestFollowerKeepsRepairingUntilRunIsComplete` | [follower-drops-repair](bugs/follower-drops-repair.md) |
+| GB17 | fixed | `TestRestoreWaitsWhileOneSiteIsFull` | [restore-fails-on-one-full-site](bugs/restore-fails-on-one-full-site.md) |
+| GB23 | fixed | `TestRestoreYieldsToPruneWhileItImportsHolds` | [restore-keeps-lock-from-prune](bugs/restore-keeps-lock-from-prune.md) |
+| GC13 | fixed | `TestSingleSiteUploadForAnEnvelopeReachesBothSites` | [signed-upload-in-link-cut](bugs/signed-upload-in-link-cut.md) |
+| GC5 | fixed | `TestSingleSiteUploadTravelsWithItsImport` | [import-large-line-after-takeover](bugs/import-large-line-after-takeover.md) |
+| GK5 | fixed | `TestSiteThatRestartsAloneServesSessionReadsOfItsNewEnvelopes` | [session-read-of-new-envelope-refused](bugs/session-read-of-new-envelope-refused.md) |
+| GH3 | fixed | `TestFormerHomeListsItsConfirmedHoldDuringLinkCut` | [holds-unreadable-at-former-home](bugs/holds-unreadable-at-former-home.md) |
+| GS7 | fixed | `TestFormerHomeListsItsConfirmedHoldDuringLinkCut` | [holds-unreadable-at-former-home](bugs/holds-unreadable-at-former-home.md) |
+| GC9 | fixed | `TestHAProxyClosesTheRequestOfAPausedNodeAndMarksItsRepeat` | [paused-node-behind-haproxy](bugs/paused-node-behind-haproxy.md) |
+| GC14 | fixed | `TestLinkAnswersAPreflight` | [link-refuses-preflight](bugs/link-refuses-preflight.md) |
+| GE16 | fixed | `TestCommandsUnderUnusualSettings` | [bulk-send-needs-read-scope](bugs/bulk-send-needs-read-scope.md) |
+| FV1 | fixed | `TestRecoveryAfterAPowerLossNeedsTheStatementThatTheDisksAreTheNewest`, `TestRebootedWitnessNeedsTheStatementThatItsDiskIsTheNewest`, `TestDamagedReplicasAreKeptWhileLossIsUnacknowledged` | [commands-gave-up-data-unasked](bugs/commands-gave-up-data-unasked.md) |
+| FV2 | fixed | `TestLateLossRequestsChangeNothing` | [late-acknowledgement-cleared-loss](bugs/late-acknowledgement-cleared-loss.md) |
+| FV3 | fixed | `TestDiskLossExcusesOnlyStepsWithoutCopy`, `TestStepsOfAKilledNodeAreListedByTheirHashes` | [checker-excused-stored-steps](bugs/checker-excused-stored-steps.md) |
+| GF10 | fixed | `TestWriteThatACutHasDelayedDoesNotReviveAFile`, `TestNodeRefusesWritesAndRenewalsJustAfterALongStall` | [late-write-revives-deleted-file](bugs/late-write-revives-deleted-file.md) |
+| GF11 | fixed | `TestRestoredFileDirectoriesDoNotReviveAPurgedFile` | [restored-files-directory-revives-purged-file](bugs/restored-files-directory-revives-purged-file.md) |
+| HA1 | fixed | `TestListAdvancesIfAnOversizedSurveyOmitsAShard` | [list-cursor-never-advances](bugs/list-cursor-never-advances.md) |
+| HB1 | fixed | `TestRestoreReportsDamageThatFollowsItsCheck` | [skip-damaged-omits-hold](bugs/skip-damaged-omits-hold.md) |
+| HB2 | fixed | `TestRestoreReportsDamageThatFollowsItsCheck`, `TestExportReportsBundleThatIsDeletedAfterItsCheck` | [skip-damaged-omits-envelope](bugs/skip-damaged-omits-envelope.md) |
+| HB3 | fixed | `TestLockIsDeletedAfterRemount` | [unmount-leaves-lock](bugs/unmount-leaves-lock.md) |
+| HB4 | fixed | `TestFirstCompleteRunAfterUnlockMakesVerifyStrict` | [dead-lock-weakens-verify](bugs/dead-lock-weakens-verify.md) |
+| HB5 | fixed | `TestEnvelopesAreReadWithoutSourceDescriptorAndCheckpoint`, `TestRepositoryOfRestoredClusterWithoutSourceRefusesOriginalCluster` | [missing-source-and-checkpoint](bugs/missing-source-and-checkpoint.md) |
+| HC1 | fixed | `TestLateDuplicateOfPlacementKeepsHoldReleased`, `TestLateAttemptOfPlacementChangesNothing`, `TestChangeOfHoldWhoseClientLeftDuringAPauseIsRefused` | [abandoned-placement-revives-hold](bugs/abandoned-placement-revives-hold.md) |
+| HC2 | fixed | `TestHAProxyServesThroughUnreadyNodes` | [haproxy-refuses-serving-site](bugs/haproxy-refuses-serving-site.md) |
+| HC3 | fixed | `TestRequestTimeoutOfAProxyIsRetried`, `TestRefusalOfAProxyDoesNotStopTheRun` | [import-stops-on-408](bugs/import-stops-on-408.md) |
+| HC4 | fixed | `TestBodyBehindAProxyMayPauseLonger` | [slow-upload-behind-proxy](bugs/slow-upload-behind-proxy.md) |
+| HC5 | fixed | `TestCommandsUnderUnusualSettings` | [empty-variable-selects-other-tenant](bugs/empty-variable-selects-other-tenant.md) |
+| HC6 | fixed | `TestBulkSendResumesWithoutTheScopeRead` | [resumed-bulk-send-needs-read-scope](bugs/resumed-bulk-send-needs-read-scope.md) |
+| HC7 | fixed | `TestIncompleteHTTP2HeadersEndTheConnection` | [http2-header-timeout](bugs/http2-header-timeout.md) |
+| HC9 | fixed | `TestRowsListedAfterTheClientLeftStayOpen` | [abandoned-bulk-void](bugs/abandoned-bulk-void.md) |
+| HC10 | fixed | `TestPaddedKeyIsRefusedOverHTTP2` | [padded-key-over-http2](bugs/padded-key-over-http2.md) |
+| HM1 | fixed | `TestResumedWitnessAsksBothSitesAgainAfterItsReplacementHasRun` | [resumed-witness-grants-takeover](bugs/resumed-witness-grants-takeover.md) |
+| HM2 | fixed | `TestOldReplicaOfTheSurvivorDoesNotUndoADeclaration` | [merge-undoes-declaration](bugs/merge-undoes-declaration.md) |
+| HM3 | fixed | `TestReturnedDiskRestoresEachStepOnlyOnceItsFileIsBack` | [merge-adds-steps-without-files](bugs/merge-adds-steps-without-files.md) |
+| HM4 | fixed | `TestOpenEnvelopeWithAnAcceptedLossCanBeVoidedAndPurged` | [lost-file-blocks-void](bugs/lost-file-blocks-void.md) |
+| HR1 | fixed | `TestDecommissionRemovesNoRunningVoterBesideStoppedOnes`, `TestWorkingVoterIsNotRemovedIfTheOthersLackAMajority` | [shrink-removes-a-running-voter](bugs/shrink-removes-a-running-voter.md) |
+| HR2 | fixed | `TestRunningNodesOfRelease03AreNoMissingDisks`, `TestAddedNodeIsNoLostDisk` | [old-nodes-counted-as-lost-disks](bugs/old-nodes-counted-as-lost-disks.md) |
+| HR3 | fixed | `TestAddedNodeIsNoLostDisk` | [old-nodes-counted-as-lost-disks](bugs/old-nodes-counted-as-lost-disks.md) |
 | MV1 | fixed | `TestSharedAddressIsInsertedOnceAndDeletedOncePerPendingParty`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | MV2 | fixed | `TestSeedingStartAtVersion4HasTheEffectsHashOfRelease02`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | RC1 | fixed | `TestBackupHasChangesBetweenScansOfBothSites` | [A backup lacked signatures](independent-check-of-release-0.3.md#findings) |
@@ -69,7 +238,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | RD9 | fixed | `TestInvariantsHold` | [power-cuts](power-cuts.md#a-power-cut-during-a-return-z13) |
 | RD8 | fixed | `TestGroupThatIsRestoredTwiceDoesNotRetireUnaided` | [forgotten-creates](forgotten-creates.md) |
 | LE2 | assumption | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime`, `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps` | [time-after-suspension](bugs/time-after-suspension.md) |
-| DR2 | assumption | `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` | [restore-without-evidence](bugs/restore-without-evidence.md) |
 | DM2 | fixed | `TestBallotOnAnOldMapRevivesNoCanceledDecommission`, `TestRestoreRevivesNoCanceledDecommission`, `TestMapThatMayBeAnOldCopyGivesUpNoFiles`, `TestColdStartOnAnOldMapRevivesNoCanceledDecommission` | [restore-revives-decommission](bugs/restore-revives-decommission.md), [reference-audit](reference-audit.md) |
 | DF1 | fixed | `TestRebuildOwesEachFileOnceAndComparesNoFiles`, `TestComparisonFetchesButOwesNoFileDuringAStalledCatchUp` | [owed-file-counts-twice](bugs/owed-file-counts-twice.md), [site-rebuild](site-rebuild.md) |
 | TE2 | fixed | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas`, `TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain` | [move-drops-tombstones](bugs/move-drops-tombstones.md), [copy-origins](copy-origins.md) |
@@ -88,7 +256,6 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TX1 | fixed | `TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration` | [new-node-killed-at-registration](bugs/new-node-killed-at-registration.md), [reference-audit](reference-audit.md) |
 | U3 | fixed | `TestRecoveryOfRestoredMachinesStopsAtLateEvidence`, `TestRecoveryNeedsConfirmationUnlessACopyHasAllSteps`, `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md), [stray-file-404](bugs/stray-file-404.md), [damaged-replica-merged-last](bugs/damaged-replica-merged-last.md), [restore-without-evidence](bugs/restore-without-evidence.md), [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
 | FN1 | assumption | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate` | [withdrawn-create-after-site-loss](bugs/withdrawn-create-after-site-loss.md) |
-| K43 | assumption | `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNodeAfterTheCut`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bugs/verify-without-keys.md), [removed-node-certificate](bugs/removed-node-certificate.md) |
 | EE5 | not fixable | `TestLinkThatDropsMostPacketsGivesNoVerdict` | [lossy-link-gives-verdict](bugs/lossy-link-gives-verdict.md) |
 | TN3 | assumption | `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
 | U5 | not reproducible | `TestReportNamesSlowRequestsThatNoFaultExplains`, `TestSlowRequestHasItsConnectDurationAndAnswerID` | [shortfalls-of-unreleased-work](bugs/shortfalls-of-unreleased-work.md) |
@@ -416,7 +583,7 @@ which the entry names. CC1 and SF1 are one bug, found twice. K22 and K41 are no 
 | TG2 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite` | [planned-changes-end-the-proof](bugs/planned-changes-end-the-proof.md), [reference-audit](reference-audit.md) |
 | EA2 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes`, `TestDecommissionWaitsIfThePeerSiteLosesItsFiles` | [removal-under-overload](bugs/removal-under-overload.md) |
 | HW1 | fixed | `TestMergeWaitsForARepeatThatIsBehindABacklog` | [merge-ignores-repeat-behind-backlog](bugs/merge-ignores-repeat-behind-backlog.md) |
-| ER1 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite` | [planned-changes-end-the-proof](bugs/planned-changes-end-the-proof.md), [reference-audit](reference-audit.md) |
+| ER1 | fixed | `TestErasureRemovesDeletedKeysFromTheManifests` | [manifest-keeps-address-hashes](bugs/manifest-keeps-address-hashes.md) |
 | TK2 | fixed | `TestUncoveredShardIsRebuiltFromQuarantinedVotersOnlyIfAllArePresent` | [recover-replaces-replica-at-version-1](bugs/recover-replaces-replica-at-version-1.md) |
 | TK3 | fixed | None: its code is [deleted](minimum-version.md) | [restore-starts-empty-at-version-1](bugs/restore-starts-empty-at-version-1.md) |
 | ET1 | fixed | None: its code is [deleted](minimum-version.md) | [empty-disk-restarts-at-version-1](bugs/empty-disk-restarts-at-version-1.md) |

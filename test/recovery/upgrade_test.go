@@ -18,8 +18,10 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/clusterfile"
+	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/internal/dev/history/trial"
+	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/net/versiontracker"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -61,10 +63,25 @@ func startRelease(t *testing.T, version clusterversion.Version, adjustments ...f
 		output, err := exec.CommandContext(t.Context(), f.previous, "init", "--machines", machinesPath,
 			"--dir", filepath.Join(options.Directory, "config"), "--shards", "12", "--tenant", "demo,other").CombinedOutput()
 		require.NoError(t, err, "%s", output)
+		if version >= clusterversion.ExtendedRules {
+			issuePurgingTokens(t, filepath.Join(options.Directory, "config", "operator"))
+		}
 	})
 	// The operator directory still has the addresses of the machines file.
 	require.NoError(t, f.File.Write(filepath.Join(f.Directory, "config", "operator", clusterfile.Name)))
 	return f
+}
+
+// issuePurgingTokens replaces the first tokens of release 0.3, which lack the scope purge that the workload needs.
+func issuePurgingTokens(t *testing.T, operatorDirectory string) {
+	path := filepath.Join(operatorDirectory, clusterfile.Name)
+	file, err := clusterfile.Read(path)
+	require.NoError(t, err)
+	for tenant := range file.Tokens {
+		file.Tokens[tenant], err = provision.IssueToken(operatorDirectory, auth.Claims{TenantName: tenant, Scopes: auth.AllScopes}, 24*time.Hour)
+		require.NoError(t, err)
+	}
+	require.NoError(t, file.Write(path))
 }
 
 // upgradeInTurn follows the procedure of docs/deployment.md.
@@ -128,12 +145,16 @@ func (f *upgradeFixture) requireCompleteUpgrade() {
 
 func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 	t.Parallel()
-	for name, order := range map[string]struct{ beforeFailover, afterFailover []string }{
-		"mixed sites": {[]string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
-		"old witness": {[]string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3", "witness"}},
+	for name, order := range map[string]struct {
+		version                       clusterversion.Version
+		beforeFailover, afterFailover []string
+	}{
+		"from release 0.3": {clusterversion.ExtendedRules, []string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
+		"mixed sites":      {clusterversion.Minimum, []string{"witness", "a1", "b1", "b2"}, []string{"a2", "a3", "b3"}},
+		"old witness":      {clusterversion.Minimum, []string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3", "witness"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startRelease(t, clusterversion.Minimum)
+			f := startRelease(t, order.version)
 			f.StartLoad()
 			f.WaitForActions(client.TwoSite, "a", "b")
 			f.upgradeInTurn(order.beforeFailover...)
@@ -145,7 +166,7 @@ func TestRollingUpgradeUnderLoadWithFailover(t *testing.T) {
 				f.InjectFaults("start " + lostSite)
 				f.WaitForRecovery()
 			}
-			f.waitForStatusText(fmt.Sprintf("Cluster version %d; the next awaits", clusterversion.Minimum))
+			f.waitForStatusText(fmt.Sprintf("Cluster version %d; the next awaits", order.version))
 			f.upgradeInTurn(order.afterFailover...)
 			f.requireCompleteUpgrade()
 			creates := f.sendSimultaneously(f.newSends(24, 24), "a", "b")

@@ -129,7 +129,7 @@ func TestListedFileAndRepeatedUploadAreAcceptedOverTheAllowance(t *testing.T) {
 func TestDocumentOfAPurgedEnvelopeIsNoUnreferencedUpload(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		c, document := s.NewUnrecordedClient("a"), newFileOverAllowance()
-		setUnrecordedQuota(t, s, 100 << 20)
+		setUnrecordedQuota(t, s, 100<<20)
 		_, err := c.UploadFile(t.Context(), document)
 		require.NoError(t, err)
 		time.Sleep(usageLag)

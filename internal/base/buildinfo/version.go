@@ -7,12 +7,12 @@ import (
 )
 
 // releaseNumber is the first section of CHANGELOG.md. scripts/release reads this line.
-const releaseNumber = "0.3"
+const releaseNumber = "0.4"
 
 // release is set by scripts/release through the linker.
 var release string
 
-// GetVersion returns the version of a release archive, such as 0.3. Any other build adds its commit, as in 0.3+0123abcd.
+// GetVersion returns the version of a release archive, such as 0.4. Any other build adds its commit, as in 0.4+0123abcd.
 func GetVersion() string {
 	if release != "" {
 		return release
