@@ -7,8 +7,12 @@ import (
 	"serafin.example/store/internal/base/ids"
 )
 
-// localPageInterval keeps the check of a long owed list from competing with the requests of a site that serves alone.
-const localPageInterval = 50 * time.Millisecond
+const (
+	// localPageInterval keeps the check of a long owed list from competing with the requests of a site that serves alone.
+	localPageInterval = 50 * time.Millisecond
+	// localPassInterval is the pause before an unchanged list is checked again, since a client can upload an owed file.
+	localPassInterval = 30 * time.Second
+)
 
 // localOwedCheck is the state of settleLocalFiles.
 type localOwedCheck struct {
@@ -20,14 +24,18 @@ type localOwedCheck struct {
 }
 
 // settleLocalFiles replaces the fetch while the peer is gone: it settles the records whose files this site has, such as
-// those that a merge appends. The rest is then what the site lacks. A pass starts only if the owed list has changed.
+// those that a merge appends. The rest is then what the site lacks.
 func (d *owedFileFetcher) settleLocalFiles() {
 	check, recordCount := &d.localCheck, d.machine.header.Owed.GetRecordCount()
 	if recordCount == 0 {
 		*check = localOwedCheck{}
 		return
 	}
-	if d.batchCount > 0 || check.cursor == nil && check.checkedCount == recordCount || !d.isDue(check.nextPageTime) {
+	dueTime := check.nextPageTime
+	if check.cursor == nil && check.checkedCount == recordCount {
+		dueTime = dueTime.Add(localPassInterval)
+	}
+	if d.batchCount > 0 || !d.isDue(dueTime) {
 		return
 	}
 	if check.cursor == nil {

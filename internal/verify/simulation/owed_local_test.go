@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -11,10 +12,7 @@ func TestLoneSiteOwesOnlyTheFilesThatItLacks(t *testing.T) {
 		w.destroyHomeWithOwedFiles(t)
 		require.NotZero(t, w.away.getView().header.Owed.GetRecordCount())
 		w.uploadOwedFiles()
-		// A new leader checks the owed list, as does one whose list has changed.
-		w.away.stopSite()
-		w.away.startSite()
-		w.waitUntil("settlement", recoveryTimeout, func() string {
+		w.waitUntil("settlement", time.Minute, func() string {
 			return describeIf(w.away.getView().header.Owed.GetRecordCount() > 0, "away owes files that it has")
 		})
 	})
