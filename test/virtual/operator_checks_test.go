@@ -171,3 +171,24 @@ func TestSiteWithThreeFullNodesOfFiveServesEveryShard(t *testing.T) {
 		}
 	}, func(options *testcluster.Options) { options.NodesPerSite, options.ShardCount = 5, 12 })
 }
+
+func TestFullSiteThatCannotFenceItselfIsLedByItsNodeWithMostSpace(t *testing.T) {
+	t.Parallel()
+	for _, node := range []string{"a1", "a3"} {
+		t.Run(node, func(t *testing.T) {
+			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+				var envelopeIDs []string
+				for index := range 24 {
+					envelopeIDs = append(envelopeIDs, s.CreateEnvelope(history.Sites[index%2]))
+				}
+				s.InjectFaults("kill witness", "free-space a 40%", "free-space "+node+" 90%")
+				time.Sleep(10 * time.Second)
+				for _, envelopeID := range envelopeIDs {
+					operation := s.SendOnce("b", s.NewAction(envelopeID, client.StepView))
+					require.True(t, operation.IsSuccess(), "%s", operation)
+					time.Sleep(time.Second)
+				}
+			})
+		})
+	}
+}

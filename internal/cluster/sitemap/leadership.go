@@ -94,6 +94,7 @@ func (m *Manager) iterateHostedGroups(record *MapRecord) iter.Seq2[*multiraft.Gr
 
 // maintainGroups is the step of a loop.
 func (g *groupMaintainer) maintainGroups(ctx context.Context) time.Duration {
+	g.refreshSpaceSurvey(ctx)
 	record, timeout := g.cache.getRecord(), leaderPollInterval
 	if g.isExcludedLeader(g.self) {
 		timeout = excludedLeaderPollInterval
@@ -140,18 +141,6 @@ func (m *Manager) findFirstEligibleNode(group *GroupRecord) ids.NodeID {
 	})
 }
 
-// preferLeaderWithSpace lets choose return a full node only if it finds no other. A full leader blocks its shard at both sites
-// once half of its reserve is used, and is not degraded if half of its site already is.
-func (m *Manager) preferLeaderWithSpace(choose func(isExcluded func(ids.NodeID) bool) ids.NodeID) ids.NodeID {
-	if m.options.Health != nil {
-		fullNodes := m.options.Health.GetFullNodes(m.self.GetSite()).Nodes
-		if node := choose(func(node ids.NodeID) bool { return m.isExcludedLeader(node) || slices.Contains(fullNodes, node) }); node != 0 {
-			return node
-		}
-	}
-	return choose(m.isExcludedLeader)
-}
-
 // isExcludedLeader is true for a degraded node. After HandOverLeadership it is true only for the nodes that stop,
 // because any leader is better than one that stops.
 func (m *Manager) isExcludedLeader(node ids.NodeID) bool {
@@ -179,7 +168,7 @@ func (g *groupMaintainer) maintainGroup(ctx context.Context, group *multiraft.Gr
 		preferredLeader := g.preferLeaderWithSpace(func(isExcluded func(ids.NodeID) bool) ids.NodeID {
 			return choosePreferredLeader(target, status, isExcluded)
 		})
-		if change.kind == changeNone || isFrozen || g.isHandingOver.Load() || preferredLeader != 0 && g.isExcludedLeader(g.self) {
+		if change.kind == changeNone || isFrozen || g.isHandingOver.Load() || preferredLeader != 0 && preferredLeader != g.self && g.isExcludedLeader(g.self) {
 			if target.isTarget(status.Voters) {
 				state.verifiedVersion = record.Version
 			}

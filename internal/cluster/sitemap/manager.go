@@ -69,6 +69,8 @@ type Options struct {
 	GetShardTrust func(ids.Shard) ShardTrust
 	// IsDiskFull reports whether this node refuses files. It may be nil.
 	IsDiskFull func() bool
+	// IsSpaceLow reports whether the shards that this node leads store no step. It may be nil.
+	IsSpaceLow func() bool
 	// IsDegraded names the nodes that lead only if no other can. It may be nil. Call NotifyHealthChanged after a change.
 	IsDegraded func(ids.NodeID) bool
 	// Health may be nil. If not, IsWitnessReachable must be set too, and is called after admission.
@@ -87,6 +89,7 @@ type Manager struct {
 
 	isAdmitted    atomic.Bool
 	isMapLeader   atomic.Bool
+	spaceSurvey   atomic.Pointer[spaceSurvey]
 	isHandingOver atomic.Bool
 	// isStopping precedes isHandingOver. stoppingNodes may be read once that is set, and includes this node.
 	isStopping    atomic.Bool

@@ -16,6 +16,7 @@ type reports struct {
 	files                   map[fileReplica]*FileProgressRecord
 	ledGroups               map[uint32]*LedGroup
 	observedFailures        map[ids.NodeID]bool
+	isSpaceLow              map[ids.NodeID]bool
 	// isSiteReachable holds Report.IsSiteReachable.
 	isSiteReachable map[ids.NodeID][]bool
 	// askedNodes holds the nodes that were up.
@@ -31,6 +32,7 @@ func newReports() reports {
 	return reports{
 		isFull: map[ids.NodeID]bool{}, hasUnmergedData: map[ids.NodeID]bool{}, observedFailures: map[ids.NodeID]bool{},
 		files: map[fileReplica]*FileProgressRecord{}, ledGroups: map[uint32]*LedGroup{}, isSiteReachable: map[ids.NodeID][]bool{},
+		isSpaceLow: map[ids.NodeID]bool{},
 	}
 }
 
@@ -38,6 +40,7 @@ func (r reports) addReport(node ids.NodeID, report *Report) {
 	if report.IsDiskFull {
 		r.isFull[node] = true
 	}
+	r.isSpaceLow[node] = report.IsSpaceLow
 	r.hasUnmergedData[node], r.isSiteReachable[node] = report.HasUnmergedData, report.IsSiteReachable
 	for _, failedNode := range report.ObservedFailures {
 		r.observedFailures[ids.NodeID(failedNode)] = true
@@ -117,6 +120,7 @@ func (m *Manager) handleGetReport(ctx context.Context, request *transport.Reques
 		return nil, errNotAdmitted
 	}
 	report := &Report{IsDiskFull: m.options.IsDiskFull != nil && m.options.IsDiskFull(), IsSiteReachable: m.describeRoutes()}
+	report.IsSpaceLow = m.options.IsSpaceLow != nil && m.options.IsSpaceLow()
 	if nodes := m.observedFailures.Load(); nodes != nil {
 		report.ObservedFailures = convertNodes[uint32](*nodes)
 	}

@@ -1597,8 +1597,10 @@ type Report struct {
 	ObservedFailures []uint32 `protobuf:"varint,500,rep,packed,name=observed_failures,json=observedFailures,proto3" json:"observed_failures,omitempty"`
 	// Whether the node has a route to site a, site b and the witness. Empty for a node of release 0.3.
 	IsSiteReachable []bool `protobuf:"varint,680,rep,packed,name=is_site_reachable,json=isSiteReachable,proto3" json:"is_site_reachable,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The shards that the node leads store no step.
+	IsSpaceLow    bool `protobuf:"varint,681,opt,name=is_space_low,json=isSpaceLow,proto3" json:"is_space_low,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1671,6 +1673,13 @@ func (x *Report) GetIsSiteReachable() []bool {
 		return x.IsSiteReachable
 	}
 	return nil
+}
+
+func (x *Report) GetIsSpaceLow() bool {
+	if x != nil {
+		return x.IsSpaceLow
+	}
+	return false
 }
 
 // FileProgressRecord is a placement.FileProgress.
@@ -2063,7 +2072,7 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"\x12is_complete_leader\x18  \x01(\bR\x10isCompleteLeader\"0\n" +
 	"\rReportRequest\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
-	"isComplete\"\x95\x03\n" +
+	"isComplete\"\xb8\x03\n" +
 	"\x06Report\x12<\n" +
 	"\x05files\x18\x01 \x03(\v2&.serafin.sitemap.v1.FileProgressRecordR\x05files\x12H\n" +
 	"\n" +
@@ -2072,7 +2081,9 @@ const file_internal_cluster_sitemap_sitemap_proto_rawDesc = "" +
 	"isDiskFull\x12*\n" +
 	"\x11has_unmerged_data\x18\x15 \x01(\bR\x0fhasUnmergedData\x12,\n" +
 	"\x11observed_failures\x18\xf4\x03 \x03(\rR\x10observedFailures\x12+\n" +
-	"\x11is_site_reachable\x18\xa8\x05 \x03(\bR\x0fisSiteReachable\x1aZ\n" +
+	"\x11is_site_reachable\x18\xa8\x05 \x03(\bR\x0fisSiteReachable\x12!\n" +
+	"\fis_space_low\x18\xa9\x05 \x01(\bR\n" +
+	"isSpaceLow\x1aZ\n" +
 	"\x0eLedGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.serafin.sitemap.v1.LedGroupR\x05value:\x028\x01\"\xb5\x01\n" +

@@ -1545,6 +1545,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSpaceLow {
+		i--
+		if m.IsSpaceLow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2a
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.IsSiteReachable) > 0 {
 		for iNdEx := len(m.IsSiteReachable) - 1; iNdEx >= 0; iNdEx-- {
 			i--
@@ -2528,6 +2540,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if len(m.IsSiteReachable) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.IsSiteReachable))) + len(m.IsSiteReachable)*1
+	}
+	if m.IsSpaceLow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6785,6 +6800,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsSiteReachable", wireType)
 			}
+		case 681:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpaceLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpaceLow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
