@@ -50,6 +50,10 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	}
 	switch {
 	case err == nil:
+		// HTTP/2 reports io.EOF only to a further read, which a caller that knows the length omits.
+		if length > 0 && r.readLength == c.request.ContentLength {
+			c.finishBody()
+		}
 	case errors.Is(err, io.EOF):
 		r.err = err
 		c.finishBody()
