@@ -23,6 +23,7 @@ import (
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/dev/history/workload"
+	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -243,11 +244,23 @@ func TestCreateRepeatedAtAResumedSiteMakesOneEnvelope(t *testing.T) {
 func TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep(t *testing.T) {
 	f := startClockFixture(t)
 	envelopeIDs := f.createEnvelopes("a", 24)
+	f.requireRightTimesAfterSuspension(func() { f.signEnvelopes("b", envelopeIDs, signerIDs[0]) })
+}
+
+func TestSiteThatResumesWithoutTheWitnessBackdatesNoStep(t *testing.T) {
+	knownbug.AllowFailure(t, "LE2", "the step has the time of the suspended clocks")
+	f := startClockFixture(t)
+	f.InjectFaults("kill witness")
+	f.requireRightTimesAfterSuspension(func() {})
+}
+
+func (f *clockFixture) requireRightTimesAfterSuspension(runDuringPause func()) {
 	// A step may be early by the tolerance of the agreed time.
 	const pauseDuration, tolerance = 4 * time.Second, 2 * time.Second
+	t := f.t
 	f.InjectFaults("pause a")
 	pauseTime := time.Now()
-	f.signEnvelopes("b", envelopeIDs, signerIDs[0])
+	runDuringPause()
 	time.Sleep(time.Until(pauseTime.Add(pauseDuration)))
 	resumeTime := time.Now()
 	f.shiftClocks(stopAllClocks(resumeTime.Sub(pauseTime)), siteANodes...)
@@ -256,17 +269,26 @@ func TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep(t *testing.T) {
 	for _, id := range f.createEnvelopes("a", 24) {
 		record, err := siteClient.GetEnvelope(t.Context(), id)
 		require.NoError(t, err)
-		require.WithinRange(t, record.Steps[0].Time, resumeTime.Add(-tolerance), time.Now().Add(tolerance))
+		require.WithinRange(t, record.Steps[0].Time, resumeTime.Add(-tolerance), time.Now().Add(tolerance), "the step has the time of the suspended clocks")
 	}
 }
 
-// The requests wait in the sockets, so they precede every periodic round of the resumed nodes.
 func TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension(t *testing.T) {
+	requireExpiryAfterSuspension(t, 10*time.Minute)
+}
+
+func TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension(t *testing.T) {
+	knownbug.AllowFailure(t, "LE2", "accepts the expired token")
+	requireExpiryAfterSuspension(t, 2*time.Hour)
+}
+
+// The requests wait in the sockets, so they precede every periodic round of the resumed nodes.
+func requireExpiryAfterSuspension(t *testing.T, tokenLifetime time.Duration) {
 	// The clocks miss more time than the test waits, so no stall can make anything expire early.
 	const lifetime, longLifetime, missedTime = 10 * time.Minute, 2 * time.Hour, 3 * time.Hour
 	f := startClockFixture(t, allNodeNames[3:6]...)
 	envelopeIDs := append(f.createExpiringEnvelopes(12, lifetime), f.createExpiringEnvelopes(12, longLifetime)...)
-	token, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "token", "--dir", f.Directory, "--tenant", testcluster.Tenant, "--lifetime", lifetime.String()).Output()
+	token, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "token", "--dir", f.Directory, "--tenant", testcluster.Tenant, "--lifetime", tokenLifetime.String()).Output()
 	require.NoError(t, err)
 	siteClient := f.NewSiteClient("a")
 	getStatusCode := func(node string) int {
@@ -291,7 +313,9 @@ func TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension(t *testing.T) {
 	f.WaitForState("b", client.StateAlone)
 	var senders sync.WaitGroup
 	for _, node := range siteANodes {
-		senders.Go(func() { assert.Equal(t, http.StatusUnauthorized, getStatusCode(node), "node %s", node) })
+		senders.Go(func() {
+			assert.Equal(t, http.StatusUnauthorized, getStatusCode(node), "node %s accepts the expired token", node)
+		})
 	}
 	for _, id := range envelopeIDs {
 		senders.Go(func() {

@@ -40,6 +40,19 @@ func TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals(t *testing
 }
 
 func TestUnacknowledgedStepOfARestartedSiteForksNothing(t *testing.T) {
+	requireNoForkAfterMissedTakeover(t, func(*fixture) {})
+}
+
+// A new change time of the anchor files has the effect of a reboot.
+func TestUnacknowledgedStepForksNothingAfterAPowerLoss(t *testing.T) {
+	knownbug.AllowFailure(t, "U4", `does not contain "No envelope is forked"`)
+	requireNoForkAfterMissedTakeover(t, func(f *fixture) {
+		time.Sleep(time.Second) // An anchor's stamp tolerates a change within 200 ms.
+		f.damageAnchors("b", func(path string) error { return os.Chmod(path, 0o600) })
+	})
+}
+
+func requireNoForkAfterMissedTakeover(t *testing.T, runAfterKill func(*fixture)) {
 	f := startFixture(t)
 	var signatures []scenario.AttemptFunc
 	envelopeIDs := f.createEnvelopes("b", 12)
@@ -53,6 +66,7 @@ func TestUnacknowledgedStepOfARestartedSiteForksNothing(t *testing.T) {
 	}
 	senders.Wait()
 	f.InjectFaults("kill b")
+	runAfterKill(f)
 	f.SendConcurrently("a", len(signatures), func(index int) scenario.AttemptFunc { return signatures[index] })
 	f.signEnvelopes("a", envelopeIDs, signerIDs[1])
 	f.InjectFaults("kill a")

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/records/crosssite"
+	"serafin.example/store/test/knownbug"
 )
 
 func (s *site) pauseSiteFor(duration time.Duration) {
@@ -65,29 +67,66 @@ func TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes(t *testing.T) {
 	}
 }
 
+// repeatCreateOfPausedSite pauses home as it detaches, and returns the envelope of the repeat at away once the sites have converged.
+func (w scriptedWorld) repeatCreateOfPausedSite(t *testing.T) ids.EnvelopeKey {
+	create := w.workload.newCreateWithoutFiles()
+	create.request.IdempotencyKey = "key"
+	w.workload.sendWrite(w.home, create)
+	cutLink(w.home, time.Hour)
+	for !w.home.group.findLeader().isPeerGone {
+		w.advanceTime(time.Millisecond)
+	}
+	// The witness answers the query of home before the takeover, and home reads that answer after it.
+	w.advanceTime(witnessDelay)
+	w.home.pauseSiteFor(2500 * time.Millisecond)
+	w.away.waitForProtocol("takeover", (*crosssite.State).GetIsSkipping)
+	receipt := w.awaitResult(w.startCreate(w.away, create, w.home.id)).Receipt
+	require.NotNil(t, receipt)
+	w.advanceTime(2 * operationTimeout)
+	cutLink(w.home, 0)
+	w.awaitConvergence()
+	return receipt.GetEnvelopeKey(create.key)
+}
+
 func TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites(t *testing.T) {
 	runScript(t, func(t *testing.T, w scriptedWorld) {
-		create := w.workload.newCreateWithoutFiles()
-		create.request.IdempotencyKey = "key"
-		w.workload.sendWrite(w.home, create)
-		cutLink(w.home, time.Hour)
-		for !w.home.group.findLeader().isPeerGone {
-			w.advanceTime(time.Millisecond)
-		}
-		// The witness answers the query of home before the takeover, and home reads that answer after it.
-		w.advanceTime(witnessDelay)
-		w.home.pauseSiteFor(2500 * time.Millisecond)
-		w.away.waitForProtocol("takeover", (*crosssite.State).GetIsSkipping)
-		receipt := w.awaitResult(w.startCreate(w.away, create, w.home.id)).Receipt
-		require.NotNil(t, receipt)
-		w.advanceTime(2 * operationTimeout)
-		cutLink(w.home, 0)
-		w.awaitConvergence()
-		key := receipt.GetEnvelopeKey(create.key)
+		key := w.repeatCreateOfPausedSite(t)
 		require.NotEmpty(t, w.home.getView().readEnvelope(key).steps)
 		// Most seeds make a second envelope.
 		duplicateAtHome, _ := w.home.getView().findDuplicate(key)
 		duplicateAway, _ := w.away.getView().findDuplicate(key)
 		require.Equal(t, duplicateAtHome, duplicateAway)
+	})
+}
+
+func TestCreateAtASitePausedAsItDetachesMakesOneEnvelope(t *testing.T) {
+	knownbug.ExpectFailure(t, "AV3", "the key has a second envelope")
+	runScript(t, func(t *testing.T, w scriptedWorld) {
+		key := w.repeatCreateOfPausedSite(t)
+		_, hasDuplicate := w.away.getView().findDuplicate(key)
+		require.False(t, hasDuplicate, "the key has a second envelope")
+	})
+}
+
+func TestCreateAtAPausedSiteMakesOneEnvelopeAfterTheWitnessLostItsDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, "TN3", "the key has a second envelope")
+	runScript(t, func(t *testing.T, w scriptedWorld) {
+		create := w.workload.newCreateWithoutFiles()
+		create.request.IdempotencyKey = "key"
+		position := w.home.getView().header.Protocol.LogPosition
+		w.workload.sendWrite(w.home, create)
+		cutLink(w.home, time.Hour)
+		w.home.waitForProtocol("create", func(s *crosssite.State) bool { return s.LogPosition > position })
+		w.home.pauseSiteFor(2500 * time.Millisecond)
+		w.away.waitForProtocol("takeover", (*crosssite.State).GetIsSkipping)
+		receipt := w.awaitResult(w.startCreate(w.away, create, w.home.id)).Receipt
+		require.NotNil(t, receipt)
+		w.away.pauseSiteFor(2 * operationTimeout)
+		w.witness.restartWitness(time.Millisecond, true)
+		w.advanceTime(2 * operationTimeout)
+		cutLink(w.home, 0)
+		w.awaitConvergence()
+		_, hasDuplicate := w.away.getView().findDuplicate(receipt.GetEnvelopeKey(create.key))
+		require.False(t, hasDuplicate, "the key has a second envelope")
 	})
 }

@@ -1,0 +1,32 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/test/knownbug"
+)
+
+func TestCreateWhoseWithdrawalWasDestroyedIsNotRestored(t *testing.T) {
+	knownbug.ExpectFailure(t, "FN1", "the key has a second envelope")
+	w := loseWithdrawal(t, true)
+	w.healShard()
+	require.False(t, w.sites[ids.SiteA].getStoredSteps().hasAll(createOfSiteB), "the key has a second envelope")
+}
+
+// Site a acknowledges a step of site b that it has mirrored, forgets it in a restore, and takes over.
+func TestReadDoesNotGoBackwardsAfterTheTakeoverOfARestoredSite(t *testing.T) {
+	knownbug.ExpectFailure(t, "NI2", "10: a reads steps")
+	w := replayWithRestoredMachines(t, []action{
+		{actionCreate, ids.SiteB, 0}, {actionDetach, ids.SiteA, 0}, {actionIngest, ids.SiteA, 0}, {actionBackUp, ids.SiteA, 0},
+		{actionStep, ids.SiteB, 0}, {actionIngest, ids.SiteA, 0},
+		{actionInjectFault, ids.SiteB, uint8(faultPowerLoss)}, {actionInjectFault, ids.SiteA, uint8(faultAllDisksOld)},
+		{actionCompare, ids.SiteA, areMachinesRebooted}, {actionCommitDecision, ids.SiteA, 0}, {actionTakeOver, ids.SiteA, 0},
+	})
+	// appendTakeover has set this flag, which ends the invariant.
+	w.isRollbackUnnoticed = false
+	w.observeClients()
+	require.NoError(t, w.violation)
+}
