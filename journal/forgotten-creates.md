@@ -32,3 +32,5 @@ The model has no repeated requests, so only `test/virtual/forgotten_creates_test
 
 **RD8.** 20,000 walks of a new scenario found an older fault. A restored group created an envelope while unconfirmed, was restored again, and retired unaided, so that envelope went backwards.
 The peer had mirrored a forgotten `Resync` with the same detach number. Private steps that were never compared now make the retirement wait, whatever that number is.
+
+**The rest of RD1.** `TestRepeatOfACreateThatARestoreErasedMakesNoSecondEnvelope` restores an isolated site to before its cut, and is expected to fail.

@@ -95,7 +95,7 @@ the node more than its cap, 13 to 15 of its 30 requests failed in place of 13 to
 
 ## Not solved
 
-- The slow node's own clients and its shards wait until the verdict. They cause the longest waits that remain.
+- The slow node's own clients and its shards wait until the verdict. They cause the longest waits that remain. That is SN1; `TestNodeWithASaturatedNetworkDelaysNoRequestForASecond` is expected to fail.
 - Files over 1 MiB get no hedged crossing or copy. A crossing has one hedge, whose partner can be slow too.
 - Before the gate fetches a file, it still waits for the answer of a slow node of the list.
 - A hedge arrives about 80 ms after a timely file would have, so it cannot shorten a wait of 41 to 74 ms at the gate. Only spare partners can, and only separate machines can show by how much.

@@ -10,7 +10,7 @@ burst allowance ends. Four runs then fell to between 220 and 350 actions/s, at a
 ## Cause
 
 The [window](admission.md) never went below 5 MiB per node, and nothing was refused below that. So the minimum queue grows with the nodes and not with the capacity: 30 MiB at one shared
-disk, or 102,400 small requests at 80 nodes.
+disk, or 102,400 small requests at 80 nodes. `TestOverloadOfSeveralNodesKeepsTheLatency` shows that, and is expected to fail.
 
 ## Lower fixed minimums
 

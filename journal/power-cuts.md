@@ -73,3 +73,8 @@ Node a3 proves nothing in Z14, since a1 and a2 commit without it. Z12 would need
 
 The refusal of creates at site a in Z14 is not forced by the evidence. Its unconfirmed group exchanges nothing with site b, which therefore creates without asking for denials, so creating at both would make duplicates.
 Forwarding from an unconfirmed group would be safe with a denial per key. It was not built: it is a new path for a double fault in which clients already create at site b.
+
+## Tests of what still waits
+
+These are expected to fail: `TestPowerCutOfALoneSiteThatWroteNothingNeedsNoOperator` (Z12), `TestPowerCutDuringALongCatchUpNeedsNoOperator` (Z13) and `TestPowerCutOfTwoNodesWithoutTheWitnessBlocksNothing` (Z14).
+The second failed in 7 of 9 runs, so it may also pass.

@@ -13,4 +13,6 @@ That needed a site that was also cut off from the witness, which is the document
 
 **Cost.** A TLS client that half-closes its connection cannot send a create with a key.
 
-**Still open.** TR2, which has no test of its own. A wait for the resets, as operators' requests have, would add 100 ms to every create over HTTP/2. It was not tried.
+**Still open.** TR2. A wait for the resets, as operators' requests have, would add 100 ms to every create over HTTP/2. It was not tried.
+
+`TestCreatesThatWereResetDuringAPauseAreNotAppliedOverHTTP2` shows TR2, and may fail: in its first run the server applied 57 of 80 canceled creates.

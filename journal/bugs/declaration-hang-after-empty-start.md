@@ -8,3 +8,5 @@
 log of its only shard, as designed. The first hang was not traced, and has not been seen since.
 
 **Fix.** `TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration` runs no load in that phase. The server is unchanged.
+
+**Open, not reproduced.** `TestDeclarationEndsUnderLoadJustAfterTheDestroyedSiteStartedEmpty` runs the suspected scenario in virtual time, with creates while files are held back. It may fail, but passed 9 of 9 runs, so it does not show the bug.

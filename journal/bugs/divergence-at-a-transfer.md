@@ -89,3 +89,5 @@ A prediction covers the rules of an envelope, its id and its hash. It does not c
 without a fault. Only the digest finds that. With the two further faults it is an assumption in `docs/guarantees.md`; a confirmation before every shipment would remove it.
 
 A diverged leader that has failed is merged when it returns. Its unacknowledged steps look final in its replica, so they can open a fork although no client has seen them.
+
+`TestFollowerWithOtherInputsLacksNoAcknowledgedTwoSiteStep` shows the rest of CI25b, and is expected to fail: a follower with a corrupted cache lacks a `two_site` step, and keeps running.

@@ -17,3 +17,4 @@ In that history both branches were acknowledged, and the fork is the only right 
 **Why no rule ends the rest.** In the twin, b's originals ran on while cut from the witness, showed the step after a `site recover`, and were restored, as were a's machines to their damaged state.
 Every process then has the bytes that it has here, as in [the other restores](restore-without-evidence.md#what-no-rule-can-fix). A rule that picks a's branch here removes a step there that a client has seen, against B5 and O2.
 So the envelope answers 503, at the cost of A7. `TestUnacknowledgedStepForksNothingAfterAPowerLoss` shows the fork, and is expected to fail.
+It changes the anchor files a second after the kill. At once, as in `04f48ff`, it did not fork: a stamp tolerates a change within 200 ms.

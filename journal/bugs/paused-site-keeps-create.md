@@ -45,6 +45,6 @@ A request that reaches its shard only after the `Detach`, as through a proxy tha
 
 **Found by** an independent tester of that fix, a model, on `99ab8b3`. Site b took over and accepted the repeats, and was killed. The witness was wiped or restored, and site a resumed. In 4 of 4 rounds, 7 to 12 of 12 keys got two envelopes.
 
-**Cause.** No running process knows of the takeover, so this is the case of a silent witness. It shares the test of AV3 that is expected to fail.
+**Cause.** No running process knows of the takeover, so this is the case of a silent witness. `TestCreateAtAPausedSiteMakesOneEnvelopeAfterTheWitnessLostItsDisk` is expected to fail.
 
 **Not fixable** without refusing the creates in flight at every plain cut in which the witness has no state. Those must be accepted.

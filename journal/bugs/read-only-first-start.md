@@ -13,3 +13,5 @@
 
 With seven processes on read-only bind mounts, the log named the marker. After a restart with writable directories and the same data directories, the status was healthy and reported no loss.
 `TestWaitForAFirstBootstrapNamesAReadOnlyMarker` covers the message.
+
+**Open.** Only the message and the manual have changed. `TestFirstStartWithAReadOnlyConfigurationBecomesReady` is expected to fail.

@@ -38,3 +38,5 @@ in two runs one key was pending at both sites behind held files, site b was kill
 **Test.** `TestSiteThatDetachedBeforeAPowerLossResumes`.
 
 **Cost.** After a cold start, a site's backlog leaves only once it has ingested the other site's log up to that site's `Detach`.
+
+**EE6 is open, and not reproduced.** `TestPowerCutWithAKeyPendingAtBothSitesNeedsNoOperator` runs the suspected scenario in virtual time. It may fail, but passed 9 of 9 runs, so it does not show the bug.

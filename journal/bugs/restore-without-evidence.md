@@ -104,3 +104,5 @@ The store names the nodes before the command, reports the loss after it, and kee
 Such a list in the anchor files would narrow the case to machines that lose those too. It was not tried: it needs a write per step, and a new replicated state that both sites obey.
 
 An anchor of `fa3a08f` has no stamp, so the restore of a snapshot from before the upgrade is trusted unless an observer that was not restored objects.
+
+Two tests of U3's restores without a trace are expected to fail: `TestRestoreOfAllProcessesRepeatsNoVersion` and `TestIsolatedSiteThatIsRestoredToBeforeItsCutNoticesItsLoss`.

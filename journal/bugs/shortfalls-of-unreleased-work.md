@@ -26,3 +26,5 @@ Two runs without faults, on 3 nodes per site at 100 tasks/s, on a shared machine
 
 So the slow requests here most likely wait for the disk. The wait on virtual machines, which no node logged, did not appear, although its rate predicts about
 four. Its cause is still unknown, and finding it needs those machines.
+
+`TestNoRequestWaitsForASecondWithoutAFault` sends 1,000 writes to a virtual cluster without a fault. It may fail, but passed 9 of 9 runs, so it does not show the bug. It could find a timer in the nodes, but no wait in a kernel or a network.

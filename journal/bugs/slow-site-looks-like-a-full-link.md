@@ -8,3 +8,5 @@ The spare partners were a wrong guess: 2 of 16 runs failed without them.
 **Fix.** A slow write counts as a queue only while at least 64 KiB are pending. The test has its uploads again.
 
 **Open:** larger files still take turns toward such a site. The rule has no way to tell their own bytes from the site's delay.
+
+`TestUploadsToASlowSiteGetNo429ForTheLink` shows that with files of 100 KB, and is expected to fail.

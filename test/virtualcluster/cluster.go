@@ -43,7 +43,8 @@ type Cluster struct {
 	machines []*machine
 	options  devcluster.Options
 	// objectStores maps a location to an *objectstoretest.Memory.
-	objectStores sync.Map
+	objectStores     sync.Map
+	isConfigWritable bool
 	// mutex guards the state of the machines. No holder waits.
 	mutex sync.Mutex
 }
@@ -53,9 +54,20 @@ type Cluster struct {
 // The nodes of each site take hostCount addresses in turn. With one address, each node counts as a host.
 func Start(t *testing.T, options devcluster.Options, hostCount int) *Cluster {
 	t.Helper()
+	return startCluster(t, options, hostCount, true)
+}
+
+// StartWithReadOnlyConfiguration is Start for one host, on which every process finds ConfigDirectory not writable.
+func StartWithReadOnlyConfiguration(t *testing.T, options devcluster.Options) *Cluster {
+	t.Helper()
+	return startCluster(t, options, 1, false)
+}
+
+func startCluster(t *testing.T, options devcluster.Options, hostCount int, isConfigWritable bool) *Cluster {
+	t.Helper()
 	require.Zero(t, options.WANBandwidthMbit, "a virtual cluster has no bandwidth cap")
 	require.Empty(t, options.Executable, "a virtual cluster runs the code of the test binary")
-	c := &Cluster{t: t, options: options, network: memnet.New(options.RTT)}
+	c := &Cluster{t: t, options: options, network: memnet.New(options.RTT), isConfigWritable: isConfigWritable}
 	var err error
 	c.log, err = installLog(filepath.Join(options.Directory, "logs", "cluster.log"), c.reportCrash)
 	require.NoError(t, err)

@@ -81,7 +81,7 @@ func (m *machine) newEnvironment(p *process) node.Environment {
 			info, _ := file.Stat() // It cannot fail on a MemFS.
 			return anchor.Identity{BootHash: bootNumber, Inode: 1, ChangeTime: info.ModTime()}
 		},
-		IsWritable: func(string) bool { return true },
+		IsWritable: func(directory string) bool { return directory != ConfigDirectory || m.cluster.isConfigWritable },
 		NewDiskProbe: func(string) func() error {
 			return func() error {
 				ownDisk.waitForSync()
