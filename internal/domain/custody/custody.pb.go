@@ -31,8 +31,11 @@ type Policy struct {
 	QuotaBytes    int64  `protobuf:"varint,2,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	QuotaRevision int64  `protobuf:"varint,3,opt,name=quota_revision,json=quotaRevision,proto3" json:"quota_revision,omitempty"`
 	TenantName    string `protobuf:"bytes,4,opt,name=tenant_name,json=tenantName,proto3" json:"tenant_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// 0 unless the envelope was completed at a disputed time. It is then the earliest undisputed time since, or
+	// UnknownRetentionStart while there is none. Needs cluster version 6.
+	RetentionStartUnixMicro int64 `protobuf:"varint,5,opt,name=retention_start_unix_micro,json=retentionStartUnixMicro,proto3" json:"retention_start_unix_micro,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -91,6 +94,13 @@ func (x *Policy) GetTenantName() string {
 		return x.TenantName
 	}
 	return ""
+}
+
+func (x *Policy) GetRetentionStartUnixMicro() int64 {
+	if x != nil {
+		return x.RetentionStartUnixMicro
+	}
+	return 0
 }
 
 // Restriction is a legal hold or a retention period. It is active while placed_revision exceeds released_revision.
@@ -322,14 +332,15 @@ var File_internal_domain_custody_custody_proto protoreflect.FileDescriptor
 
 const file_internal_domain_custody_custody_proto_rawDesc = "" +
 	"\n" +
-	"%internal/domain/custody/custody.proto\x12\x12serafin.custody.v1\"\xb6\x01\n" +
+	"%internal/domain/custody/custody.proto\x12\x12serafin.custody.v1\"\xf3\x01\n" +
 	"\x06Policy\x12C\n" +
 	"\frestrictions\x18\x01 \x03(\v2\x1f.serafin.custody.v1.RestrictionR\frestrictions\x12\x1f\n" +
 	"\vquota_bytes\x18\x02 \x01(\x03R\n" +
 	"quotaBytes\x12%\n" +
 	"\x0equota_revision\x18\x03 \x01(\x03R\rquotaRevision\x12\x1f\n" +
 	"\vtenant_name\x18\x04 \x01(\tR\n" +
-	"tenantName\"\xf6\x01\n" +
+	"tenantName\x12;\n" +
+	"\x1aretention_start_unix_micro\x18\x05 \x01(\x03R\x17retentionStartUnixMicro\"\xf6\x01\n" +
 	"\vRestriction\x12\x1b\n" +
 	"\thold_name\x18\x01 \x01(\tR\bholdName\x125\n" +
 	"\x16retention_microseconds\x18\x02 \x01(\x03R\x15retentionMicroseconds\x12'\n" +

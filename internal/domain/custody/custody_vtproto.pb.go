@@ -49,6 +49,11 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetentionStartUnixMicro != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionStartUnixMicro))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.TenantName) > 0 {
 		i -= len(m.TenantName)
 		copy(dAtA[i:], m.TenantName)
@@ -300,6 +305,9 @@ func (m *Policy) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RetentionStartUnixMicro != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionStartUnixMicro))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -515,6 +523,25 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TenantName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionStartUnixMicro", wireType)
+			}
+			m.RetentionStartUnixMicro = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionStartUnixMicro |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

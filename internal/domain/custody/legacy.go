@@ -14,16 +14,18 @@ const maxLegacyReleasedCount = 256
 
 // HasPlacements reports whether p needs cluster version 6.
 func (p *Policy) HasPlacements() bool {
-	return slices.ContainsFunc(p.GetRestrictions(), func(r *Restriction) bool { return len(r.Placements) > 0 })
+	return p.GetRetentionStartUnixMicro() != 0 || slices.ContainsFunc(p.GetRestrictions(), func(r *Restriction) bool { return len(r.Placements) > 0 })
 }
 
 // ConvertToLegacy returns p as a program of cluster version 5 reads it.
 func (p *Policy) ConvertToLegacy() *Policy {
-	return p.mapRestrictions(func(r *Restriction) *Restriction {
+	legacy := p.mapRestrictions(func(r *Restriction) *Restriction {
 		r = proto.CloneOf(r)
 		r.Placements = nil
 		return r
 	})
+	legacy.RetentionStartUnixMicro = 0
+	return legacy
 }
 
 // JoinLegacy is the Join of the replicas below cluster version 6. It forgets all but the releases of the latest placements.

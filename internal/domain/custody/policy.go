@@ -6,6 +6,7 @@ package custody
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +27,8 @@ const (
 	maxPolicySize = 512 << 10
 	// maxRevision leaves room for GetNextRevision.
 	maxRevision = 1 << 62
+	// UnknownRetentionStart is later than any time, so Join replaces it with the first one.
+	UnknownRetentionStart = math.MaxInt64
 )
 
 // CheckHoldName returns nil if name can be a segment of a path. The HTTP server does not decode a path with an encoded slash.
@@ -40,7 +43,7 @@ func CheckHoldName(name string) *problem.Error {
 
 // IsValid reports whether a policy from another process can be stored. It is false for nil.
 func (p *Policy) IsValid() bool {
-	return p != nil && p.QuotaBytes >= 0 && p.QuotaRevision < maxRevision && utf8.ValidString(p.TenantName) &&
+	return p != nil && p.QuotaBytes >= 0 && p.RetentionStartUnixMicro >= 0 && p.QuotaRevision < maxRevision && utf8.ValidString(p.TenantName) &&
 		!slices.ContainsFunc(p.Restrictions, func(r *Restriction) bool { return !r.isValid() })
 }
 
@@ -54,6 +57,9 @@ func Join(policies ...*Policy) *Policy {
 			joined.QuotaBytes, joined.QuotaRevision = policy.QuotaBytes, policy.QuotaRevision
 		}
 		joined.TenantName = max(joined.TenantName, policy.GetTenantName())
+		if start := policy.GetRetentionStartUnixMicro(); start != 0 {
+			joined.RetentionStartUnixMicro = min(start, cmp.Or(joined.RetentionStartUnixMicro, start))
+		}
 	}
 	slices.SortFunc(all, compareRestrictions)
 	for start, end := 0, 1; start < len(all); end++ {
@@ -66,7 +72,7 @@ func Join(policies ...*Policy) *Policy {
 
 // mapRestrictions returns a copy of p, which may be nil, with each result of convert that is not nil.
 func (p *Policy) mapRestrictions(convert func(*Restriction) *Restriction) *Policy {
-	result := &Policy{QuotaBytes: p.GetQuotaBytes(), QuotaRevision: p.GetQuotaRevision(), TenantName: p.GetTenantName()}
+	result := &Policy{QuotaBytes: p.GetQuotaBytes(), QuotaRevision: p.GetQuotaRevision(), TenantName: p.GetTenantName(), RetentionStartUnixMicro: p.GetRetentionStartUnixMicro()}
 	for _, r := range p.GetRestrictions() {
 		if r = convert(r); r != nil {
 			result.Restrictions = append(result.Restrictions, r)
@@ -188,8 +194,16 @@ func CheckPurge(envelopePolicy, tenantPolicy *Policy, completionTime, now time.T
 	if names := tenantPolicy.ListHolds(); len(names) > 0 {
 		return problem.Errorf(problem.Retained, "all envelopes of the tenant are under legal hold %q", names[0])
 	}
-	retention := tenantPolicy.GetRetention()
-	if endTime := completionTime.Add(retention); retention > 0 && !completionTime.IsZero() && now.Before(endTime) {
+	retention, start := tenantPolicy.GetRetention(), envelopePolicy.GetRetentionStartUnixMicro()
+	switch {
+	case retention == 0 || completionTime.IsZero():
+		return nil
+	case start == UnknownRetentionStart:
+		return problem.Errorf(problem.Retained, "the envelope was completed at a disputed time, so the tenant's retention period of %s starts once the sites agree on the time", retention)
+	case start > max(completionTime.UnixMicro(), 0):
+		completionTime = time.UnixMicro(start)
+	}
+	if endTime := completionTime.Add(retention); now.Before(endTime) {
 		return problem.Errorf(problem.Retained, "the tenant's retention period of %s keeps the envelope until %s", retention, endTime.UTC().Format(time.RFC3339))
 	}
 	return nil

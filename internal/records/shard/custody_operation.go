@@ -85,12 +85,12 @@ func (e *operationEvaluator) evaluateEnvelopeCustody(o *operation, target *histo
 // Otherwise the local row is current, because no change is shown or acknowledged before both sites have it.
 func (e *operationEvaluator) canAnswerForHolds(target *history) bool {
 	site := e.machine.options.Site
-	return e.protocol.GetHome(target.getBirth()) == site || e.machine.readCustodyRow(target.key).Positions[site] <= e.peer.getSettledCustodyPosition()
+	return e.protocol.GetHome(target.getBirth()) == site || e.machine.readCustodyRow(target.key).getReadPosition(site) <= e.peer.getSettledCustodyPosition()
 }
 
 func (e *operationEvaluator) answerPolicy(o *operation) {
 	if row := e.machine.readCustodyRow(o.key); e.ensureLeadership(o) {
-		e.awaitConfirmation(o, row.Positions[e.machine.options.Site], func() { e.operations.finishOperation(o, &Result{Custody: custody.Join(row.Policy)}) })
+		e.awaitConfirmation(o, row.getReadPosition(e.machine.options.Site), func() { e.operations.finishOperation(o, &Result{Custody: custody.Join(row.Policy)}) })
 	}
 }
 
@@ -156,7 +156,7 @@ func (e *operationEvaluator) rejectRetainedPurge(o *operation, target *history) 
 		return false
 	}
 	if m, site := e.machine, e.machine.options.Site; e.ensureLeadership(o) {
-		position := max(m.readCustodyRow(o.key).Positions[site], m.readCustodyRow(GetTenantSubject(o.key.GetTenant())).Positions[site])
+		position := max(m.readCustodyRow(o.key).getReadPosition(site), m.readCustodyRow(GetTenantSubject(o.key.GetTenant())).Positions[site])
 		e.awaitConfirmation(o, position, func() { e.operations.failOperation(o, rejection) })
 	}
 	return true

@@ -148,6 +148,7 @@ func isAfterExpiry(target *history, request *envelope.Request, timeUnixMicro int
 
 // appendStep seals and stores step, which was built for requested.
 func (m *machine) appendStep(target *history, requested *Append, step *envelope.Step) {
+	m.deferRetentionStart(target.key, step)
 	m.sealStep(target, requested, step)
 	protocol, entry, stored := m.header.Protocol, &m.buffers.entry, &m.buffers.built
 	*entry = Entry{EnvelopeKey: target.key[:], Files: m.appendEntryFiles(entry.Files[:0], target, requested), IsBacklog: protocol.IsDetached}

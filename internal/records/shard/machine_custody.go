@@ -23,6 +23,8 @@ import (
 const (
 	custodyOfTenant   = 0
 	custodyOfEnvelope = 1
+	// custodyWithUnknownStart has an empty row for each policy with custody.UnknownRetentionStart.
+	custodyWithUnknownStart = 2
 )
 
 const custodyKeyLength = 2 + ids.EnvelopeKeyLength
@@ -89,6 +91,14 @@ func (m *machine) readCustodyRow(subject ids.EnvelopeKey) *CustodyRow {
 	return &CustodyRow{Positions: make([]uint64, 2)}
 }
 
+// getReadPosition returns the position in the log of site that a read of the policy depends on. The start of a retention period is not shown to clients.
+func (r *CustodyRow) getReadPosition(site ids.Site) uint64 {
+	if r.Policy.GetRetentionStartUnixMicro() != 0 && len(r.Policy.Restrictions) == 0 {
+		return 0
+	}
+	return r.Positions[site]
+}
+
 // writeCustodyRow deletes the row if row is nil.
 func (m *machine) writeCustodyRow(subject ids.EnvelopeKey, row *CustodyRow) {
 	if m.buffers.custodyRows == nil {
@@ -131,7 +141,9 @@ func (m *machine) applyCustodyChange(subject ids.EnvelopeKey, change *custody.Po
 	row := m.readCustodyRow(subject)
 	m.batch.Delete(makeCustodyChangeKey(location.Site, row.Positions[location.Site]))
 	m.batch.Set(makeCustodyChangeKey(location.Site, location.Position), subject[:])
-	row.Policy, row.Positions[location.Site] = m.joinPolicies(row.Policy, change), location.Position
+	previous := row.Policy
+	row.Policy, row.Positions[location.Site] = m.joinPolicies(previous, change), location.Position
+	m.indexRetentionStart(subject, previous, row.Policy)
 	m.writeCustodyRow(subject, row)
 }
 
@@ -141,6 +153,7 @@ func (m *machine) deleteCustody(key ids.EnvelopeKey) {
 		for site, position := range row.Positions {
 			m.batch.Delete(makeCustodyChangeKey(ids.Site(site), position))
 		}
+		m.indexRetentionStart(key, row.Policy, nil)
 		m.writeCustodyRow(key, nil)
 	}
 }
