@@ -21,13 +21,15 @@ func TestUploadAfterAVersionConflictNamesItsEnvelope(t *testing.T) {
 	routes.HandleFunc("PUT /v1/files/", func(response http.ResponseWriter, request *http.Request) {
 		content, _ := io.ReadAll(request.Body)
 		hints <- request.URL.Query().Get("envelope")
-		fmt.Fprintf(response, `{"sha256": "%x", "size": %d, "durability": "two_site"}`, sha256.Sum256(content), len(content))
+		fmt.Fprintf(response, `{"sha256": "%x", "size": %d, "durability": "single_site"}`, sha256.Sum256(content), len(content))
 	})
 	server := httptest.NewServer(routes)
 	defer server.Close()
 	api, err := client.New(client.Options{Token: "token", Sites: []client.Site{{Name: "a", URLs: []string{server.URL}}}})
 	require.NoError(t, err)
 	session := Session{NewPrinter(io.Discard, io.Discard, false), api}
-	require.NoError(t, session.uploadInlineFiles(t.Context(), envelopeID, []client.File{client.NewFile("lease.pdf", []byte("signed"))}))
+	files := []client.File{client.NewFile("lease.pdf", []byte("signed"))}
+	require.NoError(t, session.uploadInlineFiles(t.Context(), envelopeID, files))
 	require.Equal(t, envelopeID, <-hints)
+	require.Nil(t, files[0].Content, "an inline file would lie between the next read and its action")
 }

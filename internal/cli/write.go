@@ -195,17 +195,13 @@ func findActionIndex(record *client.Record, idempotencyKey string) int {
 }
 
 // uploadInlineFiles turns files into references, so that no transfer lies between the next read and its action.
-// A file with a single_site receipt stays inline, because the envelope's home may be unable to fetch it.
 func (s Session) uploadInlineFiles(ctx context.Context, envelopeID string, files []client.File) error {
 	for index, file := range files {
 		if file.Content != nil {
-			receipt, err := s.Client.UploadFileForEnvelope(ctx, envelopeID, file)
-			if err != nil {
+			if _, err := s.Client.UploadFileForEnvelope(ctx, envelopeID, file); err != nil {
 				return err
 			}
-			if receipt.Durability != client.SingleSite {
-				files[index].Content = nil
-			}
+			files[index].Content = nil
 		}
 	}
 	return nil

@@ -61,6 +61,39 @@ func TestRefusedWritesToAPurgedEnvelopeDoNotDelayItsErasure(t *testing.T) {
 	})
 }
 
+func TestRefusedInlineFilesDoNotDelayTheErasure(t *testing.T) {
+	runErasureTest(t, 3, func(t *testing.T, f *erasureFixture) {
+		file, stop := f.purgeWithRepeats(func(envelopeID string, file history.File) scenario.AttemptFunc {
+			return f.NewAction(envelopeID, client.StepSign, file)
+		})
+		defer stop()
+		time.Sleep(erasureGracePeriod + erasureDeadline)
+		f.requireNoMarkers()
+		require.Equal(t, http.StatusNotFound, f.WaitForAnswer("b", f.NewDownload(file)).Status)
+	})
+}
+
+func TestNewArchiveMakesNoErasedPurgeLate(t *testing.T) {
+	runArchiverTest(t, func(t *testing.T, f *archiverFixture) {
+		f.finishEnvelopes(1)
+		f.WaitForSuccess("a", f.NewPurge(f.envelopeIDs[0]))
+		time.Sleep(2 * erasureDeadline)
+		f.WaitUntilErasureIsReported()
+		attachTime := time.Now().Truncate(time.Second)
+		f.Virtual.GetArchiveStore("a").SetFault(func(context.Context, string, string) error {
+			time.Sleep(300 * time.Millisecond)
+			return nil
+		})
+		f.attachOwnArchives("a")
+		for range 20 {
+			if status := f.WaitForErasureReport("any report", func(*diagnostics.Report) bool { return true }).Sites[0].Erasure; status != nil {
+				require.False(t, status.OldestPurgeTime.Before(attachTime), "the purge of %s is pending again", status.OldestPurgeTime)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+	}, func(options *testcluster.Options) { options.ShardCount, options.EraseWithin = 2, erasureDeadline })
+}
+
 func TestPinnedFileOfAPurgedEnvelopeHoldsBackTheWatermark(t *testing.T) {
 	runErasureTest(t, 3, func(t *testing.T, f *erasureFixture) {
 		voidedID := f.WaitForSuccess("a", f.NewCreate(f.sharedFile)).EnvelopeID

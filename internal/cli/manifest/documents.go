@@ -102,12 +102,13 @@ func (d *Directory) hashDocument(listed document) (file client.File, err error) 
 }
 
 // findRelativePath takes an absolute path, which may reach the directory through other symbolic links than d.path.
-// It returns path itself if no prefix of it is the directory.
+// It removes the longest prefix that is the directory, if there is one.
 func (d *Directory) findRelativePath(path string) (string, error) {
 	rootInfo, err := d.root.Stat(".")
 	if err != nil {
 		return "", err
 	}
+	relativePath := path
 	for index, character := range path {
 		if character != '/' {
 			continue
@@ -119,10 +120,10 @@ func (d *Directory) findRelativePath(path string) (string, error) {
 			break
 		}
 		if os.SameFile(info, rootInfo) {
-			return cmp.Or(strings.TrimLeft(path[index:], "/"), "."), nil
+			relativePath = cmp.Or(strings.TrimLeft(path[index:], "/"), ".")
 		}
 	}
-	return path, nil
+	return relativePath, nil
 }
 
 func closeFiles(files []client.File) {

@@ -58,6 +58,12 @@ func TestParentOfALinkedWorkingDirectoryIsPhysical(t *testing.T) {
 	require.Equal(t, []Outcome{Imported, AlreadyImported, AlreadyImported}, listOutcomes(f.importLines(t, lines...)))
 }
 
+func TestAbsolutePathMayLeaveAndReenterTheDirectory(t *testing.T) {
+	f := newFixture(t)
+	line := strings.Replace(leaseLine, "pdf/", f.path+"/../"+filepath.Base(f.path)+"/pdf/", 1)
+	require.Equal(t, []Outcome{Imported}, listOutcomes(f.importLines(t, line)))
+}
+
 // isolatedStore accepts uploads at a site that the import does not reach.
 type isolatedStore struct{ *fakeStore }
 

@@ -10,6 +10,8 @@ type Request struct {
 	// Path is percent-decoded, unless it contains an encoded slash.
 	Method, Path, RawQuery string
 	ContentLength          int64
+	// IsAfterShutdown is set if the connection was accepted while Shutdown waited for running requests.
+	IsAfterShutdown bool
 }
 
 // Exchange is one request and its response. It is valid until the Handler returns, as are the byte

@@ -38,6 +38,8 @@ type connection struct {
 	state    atomic.Int32
 	socket   timedSocket
 	reader   *bufio.Reader
+	// isAfterShutdown limits the connection to one request.
+	isAfterShutdown bool
 	// mustClose makes the current request the last.
 	mustClose bool
 	// isRefused is true if the latest response has status 429.
@@ -67,7 +69,7 @@ func (c *connection) serveRequests(stream net.Conn) {
 
 func (c *connection) waitForRequest(timeout time.Duration) bool {
 	// Shutdown sets isStopping before it looks at the state, so one of the two sides sees the other.
-	if c.server.isStopping.Load() {
+	if c.server.isStopping.Load() && !c.isAfterShutdown {
 		return false
 	}
 	c.socket.limitAllReads(timeout)
@@ -97,6 +99,7 @@ func (c *connection) serveRequest() {
 		return
 	}
 	c.mustClose = c.head.ConnectionClose()
+	c.request.IsAfterShutdown = c.isAfterShutdown
 	c.entry.SetState(tcpsocket.StateActive)
 	c.openBody()
 	c.server.options.Handler(c)
@@ -120,7 +123,7 @@ func (c *connection) refuseLongHead() {
 // waitForClose discards input for a bounded time. Closing a socket with unread input would reset it,
 // and the client could lose the response.
 func (c *connection) waitForClose() {
-	if closer, ok := c.socket.Conn.(interface{ CloseWrite() error }); ok && closer.CloseWrite() == nil && !c.server.isStopping.Load() {
+	if closer, ok := c.socket.Conn.(interface{ CloseWrite() error }); ok && closer.CloseWrite() == nil && (c.isAfterShutdown || !c.server.isStopping.Load()) {
 		c.limitDiscarding()
 		_, _ = io.Copy(io.Discard, c.reader) // The connection is closed in any case.
 	}

@@ -22,6 +22,9 @@ import (
 const (
 	acceptRetryDelay = 100 * time.Millisecond
 	http2Protocol    = "h2"
+	http1Protocol    = "http/1.1"
+	// lateRequestTimeout is how long Shutdown finally waits for the connections that it has accepted itself.
+	lateRequestTimeout = 100 * time.Millisecond
 )
 
 // Options configures a Server.
@@ -53,7 +56,10 @@ type Server struct {
 
 	isStopping atomic.Bool
 	stopping   chan struct{}
-	running    sync.WaitGroup
+	// isClosed is set with the close of the listener.
+	isClosed atomic.Bool
+	// running has the connections from before Shutdown, and runningLate the others.
+	running, runningLate sync.WaitGroup
 
 	mutex       sync.Mutex
 	listener    net.Listener
@@ -66,7 +72,7 @@ func New(options Options) *Server {
 	s.tracker, s.warnings.Interval = tcpsocket.NewConnectionLimiter("api", options.GetConnectionLimit), tcpsocket.LogInterval
 	if options.TLSConfig != nil {
 		s.options.TLSConfig = options.TLSConfig.Clone()
-		s.options.TLSConfig.NextProtos = []string{http2Protocol, "http/1.1"}
+		s.options.TLSConfig.NextProtos = []string{http2Protocol, http1Protocol}
 	}
 	s.http2 = newHTTP2Server(&s.options, s.stopping)
 	return s
@@ -84,12 +90,12 @@ func (s *Server) Serve(listener net.Listener) error {
 	if s.options.TLSConfig != nil {
 		go s.http2.serveConnections()
 	}
-	for !s.isStopping.Load() {
+	for !s.isClosed.Load() {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
 			s.startConnection(accepted)
-		case s.isStopping.Load():
+		case s.isClosed.Load():
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:
@@ -104,13 +110,17 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) startConnection(accepted net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isStopping.Load() {
+	if s.isClosed.Load() {
 		accepted.Close()
 		return
 	}
-	c := &connection{server: s, accepted: accepted, entry: s.tracker.AddConnection(accepted)}
+	c := &connection{server: s, accepted: accepted, entry: s.tracker.AddConnection(accepted), isAfterShutdown: s.isStopping.Load()}
 	s.connections[c] = struct{}{}
-	s.running.Go(func() {
+	running := &s.running
+	if c.isAfterShutdown {
+		running = &s.runningLate
+	}
+	running.Go(func() {
 		if isHTTP2 := s.serveConnection(c); !isHTTP2 {
 			c.entry.Remove()
 		}
@@ -124,7 +134,12 @@ func (s *Server) serveConnection(c *connection) (isHTTP2 bool) {
 	stream := c.accepted
 	if s.options.TLSConfig != nil {
 		tcpsocket.EnableReadAhead(stream)
-		secured := tls.Server(stream, s.options.TLSConfig)
+		config := s.options.TLSConfig
+		if c.isAfterShutdown {
+			config = config.Clone()
+			config.NextProtos = []string{http1Protocol}
+		}
+		secured := tls.Server(stream, config)
 		if !s.completeHandshake(secured) {
 			stream.Close()
 			return false
@@ -160,17 +175,31 @@ func (s *Server) completeHandshake(secured *tls.Conn) bool {
 	return err == nil
 }
 
-// Shutdown closes the listener and the idle connections, and waits for the running requests.
+// Shutdown closes the idle connections, and waits for the running requests. Until they end, it passes new requests to the
+// Handler with Request.IsAfterShutdown, because a load balancer ends the requests of a server that refuses its probes.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.stopAccepting((*connection).closeIfIdle)
-	finished := make(chan struct{})
-	go func() {
-		s.running.Wait()
-		close(finished)
-	}()
+	s.stopConnections((*connection).closeIfIdle)
 	if err := s.http2.server.Shutdown(ctx); err != nil {
 		return err
 	}
+	if err := waitForGroup(ctx, &s.running); err != nil {
+		return err
+	}
+	s.closeListener()
+	lateContext, cancel := context.WithTimeout(ctx, lateRequestTimeout)
+	defer cancel()
+	if waitForGroup(lateContext, &s.runningLate) != nil {
+		s.stopConnections(closeConnection)
+	}
+	return nil
+}
+
+func waitForGroup(ctx context.Context, group *sync.WaitGroup) error {
+	finished := make(chan struct{})
+	go func() {
+		group.Wait()
+		close(finished)
+	}()
 	select {
 	case <-finished:
 		return nil
@@ -181,18 +210,27 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 // Close closes the listener and all connections.
 func (s *Server) Close() error {
-	s.stopAccepting(func(c *connection) { c.accepted.Close() })
+	s.closeListener()
+	s.stopConnections(closeConnection)
 	return s.http2.server.Close()
 }
 
-func (s *Server) stopAccepting(stopConnection func(*connection)) {
+func closeConnection(c *connection) { c.accepted.Close() }
+
+func (s *Server) closeListener() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed.Store(true)
+	if s.listener != nil {
+		s.listener.Close()
+	}
+}
+
+func (s *Server) stopConnections(stopConnection func(*connection)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isStopping.Swap(true) {
 		close(s.stopping)
-	}
-	if s.listener != nil {
-		s.listener.Close()
 	}
 	for c := range s.connections {
 		stopConnection(c)

@@ -260,6 +260,32 @@ func TestShutdownWaitsForRunningRequests(t *testing.T) {
 	require.NoError(t, server.Shutdown(t.Context()))
 }
 
+func TestShutdownAnswersProbesUntilRunningRequestsEnd(t *testing.T) {
+	server, address := startServer(t, newOptions(func(exchange Exchange) {
+		if exchange.GetRequest().IsAfterShutdown {
+			exchange.AddHeader("Late", "true")
+		}
+		echoRequest(exchange)
+	}))
+	busy := openClient(t, address)
+	busy.sendText(strings.TrimSuffix(formatPost("/a", "c", "Expect: 100-continue"), "c"))
+	require.Equal(t, "100 ", busy.receiveResponse("POST"))
+	stopped := make(chan error, 1)
+	go func() { stopped <- server.Shutdown(t.Context()) }()
+	<-server.GetStopping()
+
+	probe, err := http.Get("http://" + address + "/readyz")
+	require.NoError(t, err)
+	probe.Body.Close()
+	require.True(t, probe.Close)
+	require.Equal(t, "true", probe.Header.Get("Late"))
+	busy.sendText("c")
+	require.Equal(t, "200 /a||c", busy.receiveResponse("POST"))
+	require.NoError(t, <-stopped)
+	_, err = net.Dial("tcp", address)
+	require.Error(t, err)
+}
+
 func TestTLSServesBothVersions(t *testing.T) {
 	for majorVersion := 1; majorVersion <= 2; majorVersion++ {
 		source := httptest.NewUnstartedServer(nil)

@@ -107,6 +107,9 @@ func (t stagedTransfer) Abandon() {
 
 // StageFile implements storeapi.Store.
 func (s *EnvelopeService) StageFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (storeapi.StagedFile, error) {
+	if err := s.refuseFileIfPurged(ctx, tenant, target); err != nil {
+		return storeapi.StagedFile{}, err
+	}
 	epoch := s.options.SiteMap.GetMap().GetEpoch()
 	s.prefetchPins(tenant, target.Request.GetFiles(), *content.ExpectedHash)
 	var announcementID uint64

@@ -38,3 +38,15 @@ func (s *EnvelopeService) refuseIfPurged(ctx context.Context, key ids.EnvelopeKe
 	s.purgedKeys.getCache().Remove(key)
 	return nil
 }
+
+// refuseFileIfPurged is refuseIfPurged before a part of the request is stored, which would restart its grace period.
+func (s *EnvelopeService) refuseFileIfPurged(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget) error {
+	if target.Key != (ids.EnvelopeKey{}) {
+		return s.refuseIfPurged(ctx, target.Key, target.Request, storeapi.WriteOptions{})
+	}
+	key := s.newCreateKey(tenant, target.Request, 0)
+	if err := s.refuseIfPurged(ctx, key, target.Request, storeapi.WriteOptions{}); err != nil {
+		return err
+	}
+	return s.refuseIfPurged(ctx, key.WithOrigin(s.site.GetPeer()), target.Request, storeapi.WriteOptions{PeerAttempt: storeapi.UnknownPeerAttempt})
+}

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -208,18 +209,25 @@ func (s *Service) GetStatus() Status {
 	siteWatermark := s.options.SiteMap.GetMap().GetErasedBefore()
 	for _, id := range s.options.Shards.ListLedShards() {
 		_ = s.options.Shards.PeekShard(id, func(rows shard.Reader) { // It fails only if the shard has just got another leader.
-			status.OldestPurgeTime = SelectEarlier(status.OldestPurgeTime, shard.FindPurgeTime(rows, getShardWatermark(siteWatermark, shard.ReadHeader(rows).GetArchive())))
+			status.OldestPurgeTime = SelectEarlier(status.OldestPurgeTime, findPendingPurgeTime(rows, siteWatermark))
 		})
 	}
 	return status
 }
 
-// getShardWatermark also awaits an audit of the shard's archive, which finds the bundles that no erasure row names.
-func getShardWatermark(siteWatermark time.Time, archive *shard.ArchiveState) time.Time {
+// findPendingPurgeTime also awaits an audit of the shard's archive, which finds the bundles that no erasure row names.
+// Until the first audit of an archive ends, the purges that were erased elsewhere count as one purge at its start.
+func findPendingPurgeTime(rows shard.Reader, siteWatermark time.Time) time.Time {
+	pendingTime, archive := shard.FindPurgeTime(rows, siteWatermark), shard.ReadHeader(rows).GetArchive()
 	if archive.GetArchiveId() == 0 {
-		return siteWatermark
+		return pendingTime
 	}
-	return SelectEarlier(siteWatermark, time.UnixMicro(archive.GetAudit().GetCompletedStartTimeUnixMicro()))
+	auditedBefore := archive.GetAudit().GetCompletedStartTimeUnixMicro()
+	unauditedTime := shard.FindPurgeTime(rows, time.UnixMicro(auditedBefore))
+	if auditedBefore == 0 && !unauditedTime.IsZero() {
+		unauditedTime = time.UnixMicro(cmp.Or(archive.GetAudit().GetStartTimeUnixMicro(), archive.GetTimeUnixMicro())).UTC().Truncate(time.Second)
+	}
+	return SelectEarlier(pendingTime, unauditedTime)
 }
 
 func (s *Service) updateSiteWatermark(ctx context.Context) {
