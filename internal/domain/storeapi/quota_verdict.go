@@ -1,6 +1,6 @@
 package storeapi
 
-import "sync"
+import "serafin.example/store/internal/base/syncutil"
 
 // QuotaVerdict is how a tenant's quota applies to the files of one request.
 type QuotaVerdict struct {
@@ -13,12 +13,16 @@ type QuotaVerdict struct {
 
 // QuotaDecision holds the verdict of a multipart request. It is safe for concurrent use.
 type QuotaDecision struct {
-	once    sync.Once
-	verdict QuotaVerdict
+	mutex   syncutil.ChannelMutex
+	verdict *QuotaVerdict
 }
 
 // GetVerdict calls decide only the first time.
 func (d *QuotaDecision) GetVerdict(decide func() QuotaVerdict) QuotaVerdict {
-	d.once.Do(func() { d.verdict = decide() })
-	return d.verdict
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.verdict == nil {
+		d.verdict = new(decide())
+	}
+	return *d.verdict
 }
