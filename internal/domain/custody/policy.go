@@ -6,6 +6,7 @@ package custody
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"math"
 	"slices"
 	"strings"
@@ -83,6 +84,23 @@ func (p *Policy) mapRestrictions(convert func(*Restriction) *Restriction) *Polic
 
 // Includes reports whether joining other would not change p.
 func (p *Policy) Includes(other *Policy) bool { return proto.Equal(Join(p), Join(p, other)) }
+
+// ComputeDigest returns the SHA-256 of the encoding of p, which may be nil.
+func (p *Policy) ComputeDigest() []byte {
+	encoded, _ := p.MarshalVT() // It fails for no Policy.
+	digest := sha256.Sum256(encoded)
+	return digest[:]
+}
+
+// OmitStoredReleases returns p without the released restrictions that each of copies has already. A copy may be nil.
+func (p *Policy) OmitStoredReleases(copies []*Policy) *Policy {
+	return p.mapRestrictions(func(r *Restriction) *Restriction {
+		if r.IsActive() || slices.ContainsFunc(copies, func(stored *Policy) bool { return !proto.Equal(stored.findRestriction(r), r) }) {
+			return r
+		}
+		return nil
+	})
+}
 
 // GetRevision returns the highest revision in the policy, or 0.
 func (p *Policy) GetRevision() int64 {

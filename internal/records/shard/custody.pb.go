@@ -135,9 +135,11 @@ type CustodyRequest struct {
 	// Identifies the placement of hold_name, so that a repeat changes nothing. It is absent below cluster version 6.
 	Placement *custody.Placement `protobuf:"bytes,4,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The revision that the client of the placement has read, if it names one.
-	SeenRevision  *int64 `protobuf:"varint,5,opt,name=seen_revision,json=seenRevision,proto3,oneof" json:"seen_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SeenRevision *int64 `protobuf:"varint,5,opt,name=seen_revision,json=seenRevision,proto3,oneof" json:"seen_revision,omitempty"`
+	// The reply to a change omits the resulting policy if it has this digest.
+	KnownPolicyDigest []byte `protobuf:"bytes,6,opt,name=known_policy_digest,json=knownPolicyDigest,proto3" json:"known_policy_digest,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CustodyRequest) Reset() {
@@ -205,6 +207,13 @@ func (x *CustodyRequest) GetSeenRevision() int64 {
 	return 0
 }
 
+func (x *CustodyRequest) GetKnownPolicyDigest() []byte {
+	if x != nil {
+		return x.KnownPolicyDigest
+	}
+	return nil
+}
+
 // TenantQuery reads the leader's state, tentative entries included.
 type TenantQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -212,9 +221,11 @@ type TenantQuery struct {
 	Tenant []byte `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	IsPage bool   `protobuf:"varint,2,opt,name=is_page,json=isPage,proto3" json:"is_page,omitempty"`
 	// The limit for Usage.file_ranks of each tenant.
-	SampleSize    uint32 `protobuf:"varint,3,opt,name=sample_size,json=sampleSize,proto3" json:"sample_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SampleSize uint32 `protobuf:"varint,3,opt,name=sample_size,json=sampleSize,proto3" json:"sample_size,omitempty"`
+	// The results of Policy.ComputeDigest for the policies that the reply may omit.
+	KnownPolicyDigests [][]byte `protobuf:"bytes,4,rep,name=known_policy_digests,json=knownPolicyDigests,proto3" json:"known_policy_digests,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TenantQuery) Reset() {
@@ -266,6 +277,13 @@ func (x *TenantQuery) GetSampleSize() uint32 {
 		return x.SampleSize
 	}
 	return 0
+}
+
+func (x *TenantQuery) GetKnownPolicyDigests() [][]byte {
+	if x != nil {
+		return x.KnownPolicyDigests
+	}
+	return nil
 }
 
 type TenantPage struct {
@@ -336,8 +354,10 @@ type TenantState struct {
 	Policy *custody.Policy        `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The peer has not confirmed the latest change of policy.
 	IsPolicyTentative bool `protobuf:"varint,3,opt,name=is_policy_tentative,json=isPolicyTentative,proto3" json:"is_policy_tentative,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Replaces policy if the query has listed it.
+	PolicyDigest  []byte `protobuf:"bytes,4,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TenantState) Reset() {
@@ -391,6 +411,13 @@ func (x *TenantState) GetIsPolicyTentative() bool {
 	return false
 }
 
+func (x *TenantState) GetPolicyDigest() []byte {
+	if x != nil {
+		return x.PolicyDigest
+	}
+	return nil
+}
+
 var File_internal_records_shard_custody_proto protoreflect.FileDescriptor
 
 const file_internal_records_shard_custody_proto_rawDesc = "" +
@@ -399,28 +426,31 @@ const file_internal_records_shard_custody_proto_rawDesc = "" +
 	"\n" +
 	"CustodyRow\x122\n" +
 	"\x06policy\x18\x01 \x01(\v2\x1a.serafin.custody.v1.PolicyR\x06policy\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\x93\x02\n" +
+	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\xc3\x02\n" +
 	"\x0eCustodyRequest\x127\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1f.serafin.shard.v1.CustodyActionR\x06action\x12\x1b\n" +
 	"\thold_name\x18\x02 \x01(\tR\bholdName\x122\n" +
 	"\x06change\x18\x03 \x01(\v2\x1a.serafin.custody.v1.PolicyR\x06change\x12;\n" +
 	"\tplacement\x18\x04 \x01(\v2\x1d.serafin.custody.v1.PlacementR\tplacement\x12(\n" +
-	"\rseen_revision\x18\x05 \x01(\x03H\x00R\fseenRevision\x88\x01\x01B\x10\n" +
-	"\x0e_seen_revision\"_\n" +
+	"\rseen_revision\x18\x05 \x01(\x03H\x00R\fseenRevision\x88\x01\x01\x12.\n" +
+	"\x13known_policy_digest\x18\x06 \x01(\fR\x11knownPolicyDigestB\x10\n" +
+	"\x0e_seen_revision\"\x91\x01\n" +
 	"\vTenantQuery\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x17\n" +
 	"\ais_page\x18\x02 \x01(\bR\x06isPage\x12\x1f\n" +
 	"\vsample_size\x18\x03 \x01(\rR\n" +
-	"sampleSize\"\x8a\x01\n" +
+	"sampleSize\x120\n" +
+	"\x14known_policy_digests\x18\x04 \x03(\fR\x12knownPolicyDigests\"\x8a\x01\n" +
 	"\n" +
 	"TenantPage\x127\n" +
 	"\atenants\x18\x01 \x03(\v2\x1d.serafin.shard.v1.TenantStateR\atenants\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12(\n" +
-	"\x10is_usage_partial\x18\x03 \x01(\bR\x0eisUsagePartial\"\xa2\x01\n" +
+	"\x10is_usage_partial\x18\x03 \x01(\bR\x0eisUsagePartial\"\xc7\x01\n" +
 	"\vTenantState\x12/\n" +
 	"\x05usage\x18\x01 \x01(\v2\x19.serafin.custody.v1.UsageR\x05usage\x122\n" +
 	"\x06policy\x18\x02 \x01(\v2\x1a.serafin.custody.v1.PolicyR\x06policy\x12.\n" +
-	"\x13is_policy_tentative\x18\x03 \x01(\bR\x11isPolicyTentative*`\n" +
+	"\x13is_policy_tentative\x18\x03 \x01(\bR\x11isPolicyTentative\x12#\n" +
+	"\rpolicy_digest\x18\x04 \x01(\fR\fpolicyDigest*`\n" +
 	"\rCustodyAction\x12\x17\n" +
 	"\x13CUSTODY_ACTION_READ\x10\x00\x12\x1d\n" +
 	"\x19CUSTODY_ACTION_PLACE_HOLD\x10\x01\x12\x17\n" +

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 
@@ -145,7 +146,11 @@ func (e *operationEvaluator) confirmCustodyChange(o *operation) {
 		e.operations.parkOperation(o)
 		return
 	}
-	e.operations.finishOperation(o, &Result{Custody: custody.Join(e.machine.readCustodyRow(o.key).Policy)})
+	result := &Result{}
+	if policy := e.machine.readCustodyRow(o.key).Policy; !bytes.Equal(policy.ComputeDigest(), o.Custody.KnownPolicyDigest) {
+		result.Custody = custody.Join(policy)
+	}
+	e.operations.finishOperation(o, result)
 }
 
 // rejectRetainedPurge reports whether it has suspended or finished the purge o. The rejection is a read of both policies.

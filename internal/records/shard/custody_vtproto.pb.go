@@ -126,6 +126,13 @@ func (m *CustodyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KnownPolicyDigest) > 0 {
+		i -= len(m.KnownPolicyDigest)
+		copy(dAtA[i:], m.KnownPolicyDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KnownPolicyDigest)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.SeenRevision != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeenRevision))
 		i--
@@ -219,6 +226,15 @@ func (m *TenantQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KnownPolicyDigests) > 0 {
+		for iNdEx := len(m.KnownPolicyDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KnownPolicyDigests[iNdEx])
+			copy(dAtA[i:], m.KnownPolicyDigests[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KnownPolicyDigests[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if m.SampleSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SampleSize))
@@ -340,6 +356,13 @@ func (m *TenantState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PolicyDigest) > 0 {
+		i -= len(m.PolicyDigest)
+		copy(dAtA[i:], m.PolicyDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PolicyDigest)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.IsPolicyTentative {
 		i--
 		if m.IsPolicyTentative {
@@ -460,6 +483,10 @@ func (m *CustodyRequest) SizeVT() (n int) {
 	if m.SeenRevision != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SeenRevision))
 	}
+	l = len(m.KnownPolicyDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -479,6 +506,12 @@ func (m *TenantQuery) SizeVT() (n int) {
 	}
 	if m.SampleSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SampleSize))
+	}
+	if len(m.KnownPolicyDigests) > 0 {
+		for _, b := range m.KnownPolicyDigests {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -534,6 +567,10 @@ func (m *TenantState) SizeVT() (n int) {
 	}
 	if m.IsPolicyTentative {
 		n += 2
+	}
+	l = len(m.PolicyDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -898,6 +935,40 @@ func (m *CustodyRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SeenRevision = &v
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownPolicyDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownPolicyDigest = append(m.KnownPolicyDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.KnownPolicyDigest == nil {
+				m.KnownPolicyDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1022,6 +1093,38 @@ func (m *TenantQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownPolicyDigests", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownPolicyDigests = append(m.KnownPolicyDigests, make([]byte, postIndex-iNdEx))
+			copy(m.KnownPolicyDigests[len(m.KnownPolicyDigests)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1306,6 +1409,40 @@ func (m *TenantState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPolicyTentative = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PolicyDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PolicyDigest = append(m.PolicyDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.PolicyDigest == nil {
+				m.PolicyDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1691,6 +1828,37 @@ func (m *CustodyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SeenRevision = &v
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownPolicyDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownPolicyDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1812,6 +1980,37 @@ func (m *TenantQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownPolicyDigests", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownPolicyDigests = append(m.KnownPolicyDigests, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2096,6 +2295,37 @@ func (m *TenantState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsPolicyTentative = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PolicyDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PolicyDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

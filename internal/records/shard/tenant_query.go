@@ -39,9 +39,13 @@ func (e *operationEvaluator) evaluateTenantQuery(o *operation) {
 	}
 	for _, tenant := range tenants {
 		row := m.readCustodyRow(GetTenantSubject(tenant))
-		page.Tenants = append(page.Tenants, &TenantState{
+		state := &TenantState{
 			Usage: m.readUsage(tenant, int(query.SampleSize)), Policy: m.readTenantPolicy(tenant), IsPolicyTentative: row.Positions[m.options.Site] > e.peer.confirmedPosition,
-		})
+		}
+		if digest := state.Policy.ComputeDigest(); slices.ContainsFunc(query.KnownPolicyDigests, func(known []byte) bool { return bytes.Equal(known, digest) }) {
+			state.Policy, state.PolicyDigest = nil, digest
+		}
+		page.Tenants = append(page.Tenants, state)
 	}
 	e.operations.finishOperation(o, &Result{TenantPage: page})
 }

@@ -2,9 +2,12 @@ package tenants
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/custody"
@@ -29,11 +32,13 @@ type Tenant struct {
 	IsPolicyIncomplete bool
 	// IsUsageIncomplete means that the envelopes from before cluster version 5 are still being counted.
 	IsUsageIncomplete bool
+	// copies has the distinct policies of the shards, with nil for a shard that has none.
+	copies []*custody.Policy
 }
 
 // queryShards returns the tenants that all shards' pages cover, in ascending order.
 func (s *Service) queryShards(ctx context.Context, query *shard.TenantQuery) (tenants []Tenant, hasMore bool, err error) {
-	results, err := s.submitToAllShards(ctx, &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_LIST_TENANTS, TenantQuery: query})
+	results, err := s.fetchTenantPages(ctx, query)
 	states, isUsageIncomplete := map[ids.Tenant][]*shard.TenantState{}, false
 	for _, result := range results {
 		page := result.TenantPage
@@ -55,18 +60,53 @@ func (s *Service) queryShards(ctx context.Context, query *shard.TenantQuery) (te
 	return tenants, hasMore, err
 }
 
+// fetchTenantPages reads one shard first, so that the others send only the policies that differ. Equal policies of the results are one pointer.
+func (s *Service) fetchTenantPages(ctx context.Context, query *shard.TenantQuery) ([]*shard.Result, error) {
+	if err := s.options.CheckServing(); err != nil {
+		return nil, err
+	}
+	operation := &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_LIST_TENANTS, TenantQuery: &shard.TenantQuery{Tenant: query.Tenant, IsPage: query.IsPage}}
+	first, err := s.options.SubmitOperation(ctx, 0, operation.NewAttempt(false))
+	if err != nil {
+		return nil, err
+	}
+	policiesByDigest := map[string]*custody.Policy{}
+	operation.TenantQuery = proto.CloneOf(query)
+	for _, state := range first.TenantPage.GetTenants() {
+		digest := state.Policy.ComputeDigest()
+		policiesByDigest[string(digest)], operation.TenantQuery.KnownPolicyDigests = state.Policy, append(operation.TenantQuery.KnownPolicyDigests, digest)
+	}
+	results, err := s.submitToAllShards(ctx, operation, first.TenantPage.SizeVT())
+	for _, result := range results {
+		for _, state := range result.TenantPage.GetTenants() {
+			if state.PolicyDigest == nil {
+				state.PolicyDigest = state.Policy.ComputeDigest()
+			}
+			digest := string(state.PolicyDigest)
+			state.Policy = cmp.Or(policiesByDigest[digest], state.Policy)
+			policiesByDigest[digest] = state.Policy
+		}
+	}
+	return results, err
+}
+
 // combineStates takes the states of the shards that know the tenant.
 func combineStates(id ids.Tenant, states []*shard.TenantState, shardCount int) Tenant {
 	var policies []*custody.Policy
 	var usages []*custody.Usage
 	for _, state := range states {
-		policies, usages = append(policies, state.Policy), append(usages, state.Usage)
+		if usages = append(usages, state.Usage); !slices.Contains(policies, state.Policy) {
+			policies = append(policies, state.Policy)
+		}
+	}
+	if len(states) < shardCount {
+		policies = append(policies, nil)
 	}
 	joined := custody.Join(policies...)
-	isBehind := func(state *shard.TenantState) bool { return state.IsPolicyTentative || !state.Policy.Includes(joined) }
+	isBehind := func(policy *custody.Policy) bool { return !policy.Includes(joined) }
 	return Tenant{
-		ID: id, Policy: joined, Usage: custody.SumUsage(usages),
-		IsPolicyIncomplete: joined.GetRevision() > 0 && (len(states) < shardCount || slices.ContainsFunc(states, isBehind)),
+		ID: id, Policy: joined, Usage: custody.SumUsage(usages), copies: policies,
+		IsPolicyIncomplete: joined.GetRevision() > 0 && (slices.ContainsFunc(states, (*shard.TenantState).GetIsPolicyTentative) || slices.ContainsFunc(policies, isBehind)),
 	}
 }
 
@@ -100,7 +140,7 @@ func (s *Service) isAlias(ctx context.Context, tenant Tenant) (bool, error) {
 func (s *Service) sampleTenant(ctx context.Context, id ids.Tenant, sampleSize int) (Tenant, error) {
 	tenants, _, err := s.queryShards(ctx, &shard.TenantQuery{Tenant: id[:], SampleSize: uint32(sampleSize)})
 	if len(tenants) == 0 {
-		return Tenant{ID: id}, err
+		return Tenant{ID: id, copies: []*custody.Policy{nil}}, err
 	}
 	return tenants[0], err
 }

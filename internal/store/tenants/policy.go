@@ -28,7 +28,7 @@ func (s *Service) UpdateTenant(ctx context.Context, update custody.TenantUpdate)
 	if ids.NewTenant(update.TenantName) != tenant.ID {
 		policy.TenantName = tenant.Policy.GetTenantName()
 	}
-	if tenant.Policy, err = s.JoinTenantPolicy(ctx, tenant.ID, policy); err != nil {
+	if tenant.Policy, err = s.JoinTenantPolicy(ctx, tenant, policy); err != nil {
 		return Tenant{}, err
 	}
 	if err := s.releaseAlias(ctx, tenant); err != nil {
@@ -52,7 +52,7 @@ func (s *Service) releaseAlias(ctx context.Context, tenant Tenant) error {
 		}
 	}
 	if err == nil && len(release.Restrictions) > 0 && alias.Usage.EnvelopeCount == 0 {
-		_, err = s.JoinTenantPolicy(ctx, alias.ID, release)
+		_, err = s.JoinTenantPolicy(ctx, alias, release)
 	}
 	return err
 }
@@ -71,7 +71,7 @@ func (s *Service) RestoreTenantPolicy(ctx context.Context, tenant ids.Tenant, po
 	if change.QuotaRevision = min(change.QuotaRevision, 1); current.Policy.GetQuotaRevision() > 0 {
 		change.QuotaBytes, change.QuotaRevision = current.Policy.QuotaBytes, current.Policy.QuotaRevision
 	}
-	return s.JoinTenantPolicy(ctx, tenant, change)
+	return s.JoinTenantPolicy(ctx, current, change)
 }
 
 // CheckChangeAvailable returns an error if this node knows that no policy can change now.
@@ -83,7 +83,9 @@ func (s *Service) CheckChangeAvailable() error {
 }
 
 // JoinTenantPolicy adds the placements and releases of policy to every shard of both sites, and returns the result.
-func (s *Service) JoinTenantPolicy(ctx context.Context, tenant ids.Tenant, policy *custody.Policy) (*custody.Policy, error) {
+// current is a result of GetTenant. The releases that all shards had then are not sent again.
+func (s *Service) JoinTenantPolicy(ctx context.Context, current Tenant, policy *custody.Policy) (*custody.Policy, error) {
+	tenant := current.ID
 	if !policy.IsValid() {
 		return nil, problem.Errorf(problem.InvalidRequest, "the policy of tenant %x is malformed", tenant)
 	}
@@ -91,14 +93,18 @@ func (s *Service) JoinTenantPolicy(ctx context.Context, tenant ids.Tenant, polic
 		return nil, err
 	}
 	subject := shard.GetTenantSubject(tenant)
-	results, err := s.submitToAllShards(ctx, &shard.Operation{
-		Kind: shard.OperationKind_OPERATION_KIND_CUSTODY, EnvelopeKey: subject[:], Custody: &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_JOIN, Change: policy},
-	})
+	request := &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_JOIN, Change: policy.OmitStoredReleases(current.copies)}
+	policy = custody.Join(current.Policy, policy)
+	request.KnownPolicyDigest = policy.ComputeDigest()
+	results, err := s.submitToAllShards(ctx, &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_CUSTODY, EnvelopeKey: subject[:], Custody: request}, policy.SizeVT())
 	if cause, isProblem := errors.AsType[*problem.Error](err); isProblem {
 		return nil, problem.Unavailablef(problem.ReasonOutcomeUnknown, "the policy may be in force in only some shards, so repeat the command: %s", cause.Detail)
 	}
+	isJoined := map[string]bool{}
 	for _, result := range results {
-		policy = custody.Join(policy, result.Custody)
+		if digest := string(result.Custody.ComputeDigest()); !isJoined[digest] {
+			policy, isJoined[digest] = custody.Join(policy, result.Custody), true
+		}
 	}
 	if err == nil && policy.QuotaRevision > 0 {
 		err = s.notifyNodes(ctx, tenant, policy.QuotaRevision)

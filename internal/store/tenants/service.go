@@ -23,6 +23,8 @@ const (
 	// methodGetQuotaStatus takes a quotaRequest and returns a quotaReply, both in JSON.
 	methodGetQuotaStatus = transport.MethodTenantsGetQuotaStatus
 	methodNotifyQuota    = transport.MethodTenantsNotifyQuota
+	// maxConcurrentPolicyBytes limits the shards that work on a large policy at once, so that other requests still run.
+	maxConcurrentPolicyBytes = 4 << 20
 )
 
 // Options configures a Service.
@@ -79,21 +81,22 @@ func (s *Service) getPrimaryShard(tenant ids.Tenant) ids.Shard {
 }
 
 // submitToAllShards returns one result per shard. A failure in one shard does not cancel the others.
-func (s *Service) submitToAllShards(ctx context.Context, operation *shard.Operation) ([]*shard.Result, error) {
-	if err := s.options.CheckServing(); err != nil {
-		return nil, err
-	}
+// policyBytes is the size of the policies that each shard decodes for operation.
+func (s *Service) submitToAllShards(ctx context.Context, operation *shard.Operation, policyBytes int) ([]*shard.Result, error) {
 	results := make([]*shard.Result, s.options.ShardCount)
 	var calls errgroup.Group
+	calls.SetLimit(max(maxConcurrentPolicyBytes/max(policyBytes, 1), 1))
 	for index := range results {
 		calls.Go(func() (err error) {
 			results[index], err = s.options.SubmitOperation(ctx, ids.Shard(index), operation.NewAttempt(false))
+			if err == nil {
+				watchdog.ReportProgress(ctx)
+			}
 			return err
 		})
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	watchdog.ReportProgress(ctx)
 	return results, nil
 }
