@@ -16,8 +16,8 @@ grown past it, the events in between were skipped.
 | One time for the whole cursor | Written first. Other shards' events raise it while the mirror is behind, which hides the reuse. |
 | A time for each position | Kept. The last row at or before the position must not be later. It costs 1 to 4 bytes per position. |
 
-A cursor without times stays valid, and gets them with its next page. A restored log whose new steps are no later than the lost ones, which needs a clock that
-was set back, is found only while it is shorter than the cursor.
+A cursor without times stays valid, and gets them with its next page. A restored log whose clock was set back has earlier times, so the row at
+the position must now [match the cursor](bugs/cursor-survives-restore-with-earlier-clock.md).
 
 ## A lapsed lease
 

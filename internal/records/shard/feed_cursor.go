@@ -5,6 +5,9 @@ import "serafin.example/store/internal/base/ids"
 // CursorDoubtTime is how long after a request's arrival FeedPage.IsCursorLost may rest on an older report of the peer.
 const CursorDoubtTime = leaseDuration + leaseSafetyMargin
 
+// CursorTimeUnit is the precision of FeedRequest.AfterTimes in microseconds. They are rounded up.
+const CursorTimeUnit = 100_000
+
 // getLogEnds returns the last position of each site's log that this site holds, indexed by ids.Site.
 func (f *feedServer) getLogEnds() []uint64 {
 	ends := make([]uint64, 2)
@@ -40,8 +43,8 @@ func (r *FeedRow) GetAppendTime() int64 {
 	return max(r.GetTimeUnixMicro(), r.GetRestoreTimeUnixMicro())
 }
 
-// locateCursor moves each position that this site holds back to the tenant's last row, and compares that
-// row's append time. A later time than the reader has seen means that a restored log has used the position again.
+// locateCursor moves each position that this site holds back to the tenant's last row, and sets page.IsCursorLost
+// if a restored log may have used a position again.
 func (f *feedServer) locateCursor(request *FeedRequest, positions []uint64, page *FeedPage) {
 	page.EndPositions, page.EndTimes = make([]uint64, 2), make([]int64, 2)
 	copy(page.EndTimes, request.AfterTimes)
@@ -50,9 +53,27 @@ func (f *feedServer) locateCursor(request *FeedRequest, positions []uint64, page
 		seenTime, lastTime := page.EndTimes[site], last.GetRow().GetAppendTime()
 		// Beyond the mirror there is no row to compare. An earlier one may have a later time than a restored step.
 		if page.EndPositions[site] = positions[site]; positions[site] <= end {
-			page.IsCursorLost = page.IsCursorLost || seenTime != 0 && lastTime > seenTime
+			page.IsCursorLost = page.IsCursorLost || seenTime != 0 && f.mayBeReused(ids.Site(site), positions[site], seenTime, last)
 			page.EndPositions[site], page.EndTimes[site] = last.GetPosition(), lastTime
 		}
+	}
+}
+
+// mayBeReused compares last, the tenant's last row up to position, with the row that the reader has seen there at seenTime.
+// An earlier time proves no earlier row, because the clocks may have been set back with the restore.
+func (f *feedServer) mayBeReused(site ids.Site, position uint64, seenTime int64, last *FeedEvent) bool {
+	floor := f.protocol.MirrorFloor
+	if site == f.machine.options.Site {
+		floor = f.protocol.LogFloor
+	}
+	switch age := seenTime - last.GetRow().GetAppendTime(); {
+	case age < 0:
+		return true
+	case last.GetPosition() == position:
+		return age >= CursorTimeUnit
+	default:
+		// A re-seeding continues the log at its floor, above the positions of the rows that were lost.
+		return position > floor && last.GetPosition() > floor
 	}
 }
 

@@ -7,8 +7,7 @@ import (
 	"serafin.example/store/internal/records/shard"
 )
 
-// cursorTimeUnit is the precision of a cursor's times in microseconds. They are rounded up.
-const cursorTimeUnit = 100_000
+const cursorTimeUnit = shard.CursorTimeUnit
 
 // feedCursor is the content of a cursor of the feed.
 type feedCursor struct {
