@@ -92,7 +92,7 @@ func (c *Cluster) prepareAddition(site ids.Site, rack string) (machine provision
 	machine = provision.Machine{Site: site, Host: loopbackAddress.String(), Rack: rack}
 	var apiErr, peerErr error
 	machine.APIPort, apiErr = c.ports.reservePreferredPort(preferred.String())
-	machine.PeerPort, peerErr = c.ports.reservePort(0)
+	machine.PeerPort, peerErr = c.ports.reserveFreePort()
 	client, err = admin.NewNodeClient(c.newClusterFile())
 	return machine, client, errors.Join(apiErr, peerErr, err)
 }

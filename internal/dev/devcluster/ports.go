@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -20,7 +22,19 @@ var loopbackAddress = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 // abstract Unix socket named after the port excludes other local clusters that request it explicitly.
 type portReservations struct{ held []io.Closer }
 
-// reservePort reserves port, or a free port if port is 0.
+// reserveFreePort prefers the ports above Linux's default ephemeral range. Another program may have been assigned
+// one inside that range and have closed it, and the placeholder does not keep that program from binding it later.
+func (r *portReservations) reserveFreePort() (int, error) {
+	const firstPort, attemptCount = 61000, 32
+	for range attemptCount {
+		if port, err := r.reservePort(firstPort + rand.IntN(math.MaxUint16+1-firstPort)); err == nil {
+			return port, nil
+		}
+	}
+	return r.reservePort(0)
+}
+
+// reservePort reserves port, or an ephemeral port if port is 0.
 func (r *portReservations) reservePort(port int) (int, error) {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -61,7 +75,7 @@ func (r *portReservations) reservePreferredPort(previousAddress string) (int, er
 			return port, nil
 		}
 	}
-	return r.reservePort(0)
+	return r.reserveFreePort()
 }
 
 func (r *portReservations) releasePorts() {
