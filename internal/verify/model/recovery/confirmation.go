@@ -264,7 +264,11 @@ func (w *world) adoptFindings(s *site, sourceNodes []uint32, findings crosssite.
 		}
 		if s.decided = (&decision{trust: adopted.Trust}); adopted.IsLossPossible && w.mutation != recoverHidesLoss {
 			w.reportLoss(s)
-			holds.MayLackCommits, holds.IsLossPossible, w.majorFaultCount = w.mutation != unprovenRunIsNotRecorded, true, w.majorFaultCount+1
+			// The model's operator has one confirmation, which stands for the lower one here: that drops more steps.
+			lowered := findings
+			lowered.Confirmation = min(findings.Confirmation, failover.ConfirmsNewestDisks)
+			holds.MayLackCommits, holds.IsLossPossible = w.mutation != unprovenRunIsNotRecorded, !p.HasAllConfirmations(lowered)
+			w.majorFaultCount++
 		}
 		if adopted.IsLossPossible && findings.MayPeerBeNewer() && w.mutation != recoverIgnoresNewerPeer {
 			holds.PeerHold = new(crosssite.Hold_HOLD_ALL)
