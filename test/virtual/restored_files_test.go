@@ -57,10 +57,6 @@ func TestRestoredDisksDoNotReviveAPurgedFile(t *testing.T) {
 
 				s.InjectFaults(faults.afterDelete...)
 				s.InjectFaults("start a")
-				if slices.Contains(faults.afterDelete, "restore a") || slices.Contains(faults.afterDelete, "restore a2") {
-					// Nothing shows that a quorum of restored machines has accepted no envelope in isolation.
-					s.WaitUntil("site a is recovered", func() error { return recoverSiteA(t, s, false, true) })
-				}
 				checkPurged := func() (err error) {
 					for _, target := range []string{"a1", "a2", "a3", "b"} {
 						download := s.SendOnce(target, s.NewDownload(purged))
@@ -68,6 +64,13 @@ func TestRestoredDisksDoNotReviveAPurgedFile(t *testing.T) {
 						err = errors.Join(err, checkNotFound(download))
 					}
 					return err
+				}
+				if slices.Contains(faults.afterDelete, "restore a") || slices.Contains(faults.afterDelete, "restore a2") {
+					// Nothing shows that a quorum of restored machines has accepted no envelope in isolation.
+					s.WaitUntil("site a is recovered", func() error {
+						_ = checkPurged() // 503 is correct until the site is recovered.
+						return recoverSiteA(t, s, false, true)
+					})
 				}
 				for _, restart := range [][]string{nil, {"kill a", "start a"}} {
 					s.InjectFaults(restart...)
