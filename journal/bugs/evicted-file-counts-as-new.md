@@ -12,4 +12,4 @@
 
 **The finder's script.** The upload answers 200.
 
-**Cost.** A batched call to each node per separate upload of a new file. While a shard has no leader, the upload waits for up to 750 ms and may answer 201.
+**Cost.** A batched call to each node per separate upload of a new file. While a shard elects a leader, the upload waits for up to 750 ms and may answer 201. The first version also [waited for slow nodes](archive-search-delays-uploads.md).

@@ -28,7 +28,7 @@ const (
 	maxArchiveReads    = 128
 	// downloadSearchTimeout leaves a download the time to ask the peer site if a shard has no leader.
 	downloadSearchTimeout = 3 * ledShardTimeout
-	// uploadSearchTimeout bounds the delay of an upload while a shard has no leader.
+	// uploadSearchTimeout bounds the delay of an upload while a shard elects a leader.
 	uploadSearchTimeout = downloadSearchTimeout
 	// maxDownloadSearches bounds a node's downloads that wait for a search of the locators.
 	maxDownloadSearches = 1024
@@ -45,15 +45,15 @@ type archiveReader struct {
 }
 
 func newArchiveReader(records *fileRecords) *archiveReader {
-	newBatcher := func(timeout time.Duration) *referenceBatcher {
+	newBatcher := func(timeout time.Duration, callShard shardCallFunc) *referenceBatcher {
 		return newReferenceBatcher(func(ctx context.Context, keys []ids.FileKey) (*shard.FileReply, error) {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			return records.findSiteReferences(ctx, newFilteredRequest(keys, shard.FileFilter_FILE_FILTER_ARCHIVED))
+			return records.findReferencesWith(ctx, newFilteredRequest(keys, shard.FileFilter_FILE_FILTER_ARCHIVED), callShard)
 		})
 	}
 	return &archiveReader{
-		fileRecords: records, downloadSearches: newBatcher(downloadSearchTimeout), otherSearches: newBatcher(fileRequestTimeout),
+		fileRecords: records, downloadSearches: newBatcher(downloadSearchTimeout, records.callShardWithQuorum), otherSearches: newBatcher(fileRequestTimeout, records.callShard),
 		waitingDownloads: admission.NewBudget(maxDownloadSearches, admission.CauseRequestCount, "searches for archived files"),
 		readSlots:        semaphore.NewWeighted(maxArchiveReads), bundleChecks: newBundleCheckTable(),
 	}

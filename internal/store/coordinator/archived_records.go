@@ -26,8 +26,9 @@ import (
 )
 
 const (
-	// bundleStallTimeout leaves the read of a record the time to get its files from the peer site.
+	// A check ends if bundleProgressSize bytes take over bundleStallTimeout. The read of the record then gets its files from the peer site.
 	bundleStallTimeout = 2 * time.Second
+	bundleProgressSize = 1 << 20
 	// bundleCheckTimeout is a request's wait for a check, which then continues for its repeat.
 	bundleCheckTimeout = 3 * time.Second
 	// As for a hot file, a check that took over slowCheckDuration is reused for recentCheckAge.
@@ -168,12 +169,17 @@ type bundleStream struct {
 	ctx      context.Context
 	body     io.Reader
 	position int64
+	// unreportedSize counts the bytes since the last report of progress.
+	unreportedSize int
 }
 
 func (s *bundleStream) Read(buffer []byte) (int, error) {
 	count, err := s.body.Read(buffer)
 	s.position += int64(count)
-	watchdog.ReportProgress(s.ctx)
+	if s.unreportedSize += count; s.unreportedSize >= bundleProgressSize {
+		s.unreportedSize = 0
+		watchdog.ReportProgress(s.ctx)
+	}
 	return count, err
 }
 

@@ -124,6 +124,13 @@ func (r *fileRecords) findClusterReferences(ctx context.Context, keys []ids.File
 
 // findSiteReferences makes one call per node, and then one for each shard that no node has answered for.
 func (r *fileRecords) findSiteReferences(ctx context.Context, request *shard.FileRequest) (*shard.FileReply, error) {
+	return r.findReferencesWith(ctx, request, r.callShard)
+}
+
+type shardCallFunc func(context.Context, ids.Shard, *shard.FileRequest) (*shard.FileReply, error)
+
+// findReferencesWith is findSiteReferences with callShard for the shards that no node has answered for.
+func (r *fileRecords) findReferencesWith(ctx context.Context, request *shard.FileRequest, callShard shardCallFunc) (*shard.FileReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, fileRequestTimeout)
 	defer cancel()
 	total := newEmptyFileReply(request)
@@ -143,7 +150,7 @@ func (r *fileRecords) findSiteReferences(ctx context.Context, request *shard.Fil
 			continue
 		}
 		calls.Go(func() error {
-			reply, err := r.callShard(ctx, id, request)
+			reply, err := callShard(ctx, id, request)
 			mutex.Lock()
 			defer mutex.Unlock()
 			return cmp.Or(err, addReferences(total, reply))
@@ -158,10 +165,14 @@ func (r *fileRecords) addNodeReferences(ctx context.Context, request *shard.File
 	payload, _ := (&shard.FileRequest{Files: request.Files, Filter: request.Filter, IsSurveyed: r.options.Shards.CanSurvey()}).MarshalVT()
 	var replies []*NodeReferences
 	terms := multiraft.TermSet{}
-	for _, encoded := range r.options.Transport.CallEach(ctx, r.options.SiteMap.GetMap().GetNodes(), r.options.Liveness.IsUp, methodFindNodeReferences, payload) {
+	for _, encoded := range r.options.Transport.StreamReplies(ctx, r.options.SiteMap.GetMap().GetNodes(), r.options.Liveness.IsUp, methodFindNodeReferences, payload) {
 		if reply := new(NodeReferences); reply.UnmarshalVT(encoded) == nil {
 			replies = append(replies, reply)
 			terms.AddReports(slices.DeleteFunc(reply.Terms, r.options.SiteMap.GetMap().IsGroupReplaced))
+		}
+		// Any node may know of a damaged hot copy, but only the leaders have locators.
+		if request.Filter == shard.FileFilter_FILE_FILTER_ARCHIVED && countAnsweredShards(replies, terms) == r.options.ShardCount {
+			break
 		}
 	}
 	hasAnswered = make(map[ids.Shard]bool, r.options.ShardCount)
@@ -175,6 +186,18 @@ func (r *fileRecords) addNodeReferences(ctx context.Context, request *shard.File
 		}
 	}
 	return hasAnswered
+}
+
+func countAnsweredShards(replies []*NodeReferences, terms multiraft.TermSet) int {
+	hasAnswered := map[uint32]bool{}
+	for _, reply := range replies {
+		resolved := &NodeReferences{Shards: slices.Clone(reply.Shards), Claims: reply.Claims}
+		resolved.resolveClaims(terms)
+		for _, id := range resolved.Shards {
+			hasAnswered[id] = true
+		}
+	}
+	return len(hasAnswered)
 }
 
 // resolveClaims adds the claimed shards to Shards if terms confirms all of them. Otherwise it clears IsReferenced, because
@@ -296,6 +319,20 @@ func (r *fileRecords) serveReferences(payload []byte) ([]byte, error) {
 		return nil, err
 	}
 	return found.MarshalVT()
+}
+
+// callShardWithQuorum is callShard, but fails at once unless a majority of the shard's nodes is up.
+func (r *fileRecords) callShardWithQuorum(ctx context.Context, id ids.Shard, request *shard.FileRequest) (*shard.FileReply, error) {
+	nodes, upCount := r.options.SiteMap.GetMap().GetShardNodes(id), 0
+	for _, node := range nodes {
+		if r.options.Liveness.IsUp(node) {
+			upCount++
+		}
+	}
+	if 2*upCount <= len(nodes) {
+		return nil, problem.Unavailablef(problem.ReasonNoQuorum, "%d of the %d nodes of shard %d at site %s are up", upCount, len(nodes), id, r.site)
+	}
+	return r.callShard(ctx, id, request)
 }
 
 // callShard repeats request, which is idempotent, until fileRequestTimeout.
