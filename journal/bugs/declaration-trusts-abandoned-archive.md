@@ -16,7 +16,7 @@ A site that release 0.3 has rebuilt completely into an abandoned location cannot
 **Rejected or failed.**
 
 - A counter as the generation. A failed move and a later one would give two stores the same number.
-- A new generation at each attach. A tool that repeats the command would have restarted the checks each time.
+- A new generation at each attach. A tool that repeats the command would have restarted the checks each time. [HF4](move-under-same-name-unchecked.md) reversed this for commands that name the location.
 - The first version reported `in_sync` before the peer had the generation, and with over 64 shards an idle one sends no report. The test of the upgrade failed once in ten runs for the first reason. A shard now keeps its lease in use until the peer has confirmed its archive, and `in_sync` waits for that.
 
 **Tests.** `TestDeclarationNeedsTheLocationToWhichTheArchiveWasMoved`, `TestSiteOnDisksFromBeforeAMoveAwaitsTheNewLocation`, `TestPeerKnowsOfAMoveOnceAnIdleSiteIsInSync`, `TestUpgradeScrubsAnArchiveAndOutdatesItsFormerLocation`, `TestOnlyTheLatestCopyOfAnArchiveEndsTheWaitForIt`.

@@ -14,4 +14,4 @@
 
 **The finder's script.** The attach succeeds, and the purged bundle is erased.
 
-**Cost.** A rebuilt site attaches its configured archive only after the seeding, and not at all if it had no generation.
+**Cost.** A rebuilt site attaches its configured archive only after the seeding, and without a generation only if the store has the [marker](rebuild-in-upgrade-omits-archive.md).

@@ -40,7 +40,7 @@ func (s *Service) Attach(ctx context.Context, request archiveapi.AttachRequest) 
 		}
 		err = s.attachArchive(ctx, attachPlan{
 			previous: previous, next: next, former: s.findFormerArchive(ctx),
-			mayReplace: request.Replaces, needsProbe: request.Location != "" || request.CredentialsFile != "" || request.Replaces,
+			namesLocation: request.Location != "", mayReplace: request.Replaces, needsProbe: request.Location != "" || request.CredentialsFile != "" || request.Replaces,
 		})
 		if err == nil {
 			return describeAttachment(next), nil
@@ -153,6 +153,11 @@ func (s *Service) prepareStore(ctx context.Context, archive *sitearchive.Archive
 	defer cancel()
 	if found, err = archive.ReadIdentity(ctx); err != nil && !errors.Is(err, sitearchive.ErrNoIdentity) {
 		return found, err
+	}
+	if plan.next.IsConfigured && found.ID != 0 && found.Generation == 0 {
+		if plan.marker, err = readConfiguredMarker(ctx, archive.Store); err != nil {
+			return found, fmt.Errorf("read the object `%s` of %s: %w", configuredMarkerKey, archive.Location, err)
+		}
 	}
 	if err := plan.selectIdentity(found); err != nil {
 		return found, err

@@ -30,7 +30,11 @@ type attachPlan struct {
 	former                 formerArchive
 	mayReplace, needsProbe bool
 	hasGenerations         bool
-	now                    time.Time
+	// namesLocation means that an operator has named the location, which another store may have taken over.
+	namesLocation bool
+	// marker is read only from a store without a generation.
+	marker configuredMarker
+	now    time.Time
 }
 
 // isMove reports whether the store with the identity found is another copy of the attached archive.
@@ -47,10 +51,14 @@ func (p *attachPlan) selectIdentity(found sitearchive.Identity) error {
 	isAwaited := former.IsAwaited && found.ID == former.ID && !isOutdated
 	// A copy may be incomplete, which a shard without all its locators cannot notice.
 	isMoveInRebuild := isMove && !isAwaited && found.ID == former.ID
-	isFormerCopy := former.Generation != 0 && found == sitearchive.Identity{ID: former.ID, Generation: former.Generation}
+	isFormerCopy := (former.Generation != 0 || p.marker == markerAttached) && found == sitearchive.Identity{ID: former.ID, Generation: former.Generation}
+	// Nothing distinguishes a copy under the attached name from a repeat of the command, which must succeed in a rebuild too.
+	mayBeMove := isMove || p.namesLocation && p.previous != nil && found.ID == p.previous.Id
 	switch {
 	case next.IsConfigured && p.previous == nil && former.ID != 0 && !former.IsConfigured && !isFormerCopy:
 		return fmt.Errorf("the site had archive %s, which may have left the configured location %s; run `serafin archive attach`", sitearchive.FormatID(former.ID), next.Location)
+	case next.IsConfigured && (p.previous == nil && p.marker == markerAbandoned || isMove && found.Generation < p.previous.Generation):
+		return fmt.Errorf("archive %s has left the configured location %s; update this node's configuration, or run `serafin archive attach`", sitearchive.FormatID(found.ID), next.Location)
 	case p.mayReplace:
 	case isOutdated:
 		return fmt.Errorf("%s is a copy of archive %s from before its last move or upgrade; attach the current one, or add --replace if that is lost for good", next.Location, sitearchive.FormatID(former.ID))
@@ -69,7 +77,7 @@ func (p *attachPlan) selectIdentity(found sitearchive.Identity) error {
 	case isAwaited:
 	case isMove && p.hasGenerations && !canRaiseGeneration:
 		return errShardsUnknown
-	case isMove:
+	case mayBeMove && canRaiseGeneration:
 		p.raiseGeneration()
 	case found.Generation == 0 && canRaiseGeneration:
 		// The programs below cluster version 6 did not read every bundle back.
@@ -78,7 +86,7 @@ func (p *attachPlan) selectIdentity(found sitearchive.Identity) error {
 	}
 	if next.Id != p.previous.GetId() {
 		next.MoveTimeUnixMicro = 0
-	} else if isMove {
+	} else if mayBeMove {
 		p.requestMoveChecks()
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"time"
 
 	"serafin.example/store/internal/archive/sitearchive"
@@ -30,6 +31,8 @@ type nodeCall struct {
 	ListsFormerArchives bool `json:"lists_former_archives,omitempty"`
 	// AdoptedArchiveID asks for the adoption of each led shard.
 	AdoptedArchiveID uint64 `json:"adopted_archive_id,omitempty"`
+	// AcceptsUnreadableFiles is false from release 0.3, which ignores nodeReply.UnreadableFiles.
+	AcceptsUnreadableFiles bool `json:"accepts_unreadable_files,omitempty"`
 	// ConfirmsLoss makes each led shard forget its former archive.
 	ConfirmsLoss bool `json:"confirms_loss,omitempty"`
 }
@@ -68,11 +71,19 @@ func (s *Service) handleNodeCall(request *transport.Request) {
 		ctx, cancel := context.WithTimeout(s.lifetime, nodeWorkTimeout)
 		defer cancel()
 		var reply nodeReply
-		if err := s.serveNodeCall(ctx, call, &reply); err != nil {
-			reply.Error = err.Error()
-		}
-		request.Answer(json.Marshal(reply))
+		err := s.serveNodeCall(ctx, call, &reply)
+		request.Answer(encodeNodeReply(call, reply, err))
 	})
+}
+
+// encodeNodeReply reports unreadable files as an error to a caller that would take them for absent. err may be nil.
+func encodeNodeReply(call nodeCall, reply nodeReply, err error) ([]byte, error) {
+	if err != nil {
+		reply.Error = err.Error()
+	} else if len(reply.UnreadableFiles) > 0 && !call.AcceptsUnreadableFiles {
+		reply.Error = fmt.Sprintf("the store cannot read the bundles of %d files; repair it, or upgrade every node of the site", len(reply.UnreadableFiles))
+	}
+	return json.Marshal(reply)
 }
 
 func (s *Service) serveNodeCall(ctx context.Context, call nodeCall, reply *nodeReply) (err error) {

@@ -89,7 +89,8 @@ func (s *session) selectLostFiles(ctx context.Context, batch shard.OwedBatch, ab
 	if err != nil {
 		return nil, err
 	}
-	// A record needs a file hot unless the intact bundle of its envelope contains it.
+	// A record needs a file hot unless the intact bundle of its envelope contains it. Without eviction it needs every file, while the disk has space.
+	keepsHotCopies := !s.archive.IsEvictionEnabled && s.options.Packs.HasSpaceMargin()
 	isNeededHot, wasArchived := map[ids.FileKey]bool{}, map[ids.FileKey]bool{}
 	for _, record := range batch.Records {
 		if len(record.EnvelopeKey) == 0 {
@@ -99,7 +100,7 @@ func (s *session) selectLostFiles(ctx context.Context, batch shard.OwedBatch, ab
 		table := parseFileTable(source.Locator)
 		for _, file := range record.Files {
 			key := ids.FileKey(file.Key)
-			if containsFile(table, key) && s.isIntact(source.Locator) || wasArchived[key] || !slices.Contains(absent, ids.FileInfo{Key: key, Size: file.Size}) {
+			if !keepsHotCopies && containsFile(table, key) && s.isIntact(source.Locator) || wasArchived[key] || !slices.Contains(absent, ids.FileInfo{Key: key, Size: file.Size}) {
 				continue
 			}
 			isNeededHot[key] = true
@@ -167,7 +168,7 @@ func (s *session) adoptBundles(ctx context.Context, keys []ids.EnvelopeKey) (loc
 func (s *session) waitForAdoptions(ctx context.Context) (unreadableFiles []ids.FileKey, err error) {
 	ctx, cancel := context.WithTimeout(ctx, adoptionTimeout)
 	defer cancel()
-	if unreadableFiles, err = s.callAllShards(ctx, nodeCall{AdoptedArchiveID: s.archive.ID}); err != nil {
+	if unreadableFiles, err = s.callAllShards(ctx, nodeCall{AdoptedArchiveID: s.archive.ID, AcceptsUnreadableFiles: true}); err != nil {
 		return nil, fmt.Errorf("search the archive for the owed envelopes: %w", err)
 	}
 	return unreadableFiles, nil

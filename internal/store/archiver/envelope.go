@@ -157,11 +157,15 @@ func (s *session) archiveNewEnvelope(ctx context.Context, source *shard.ArchiveE
 }
 
 // adoptBundle is like a locateFunc, but needs neither the peer nor a write. Without a complete bundle it takes the largest, as damaged.
+// The locator of a bundle whose manifest is unreadable lists no file, and leads the repair back to that bundle.
 func (s *session) adoptBundle(source *shard.ArchiveEnvelope, found []foundBundle) *shard.Locator {
 	if complete := selectCompleteBundle(source, found); complete != nil {
 		return s.newLocator(complete.Name, complete.Size, complete.table)
 	}
 	index := slices.IndexFunc(found, func(each foundBundle) bool { return len(each.table) > 0 })
+	if index < 0 {
+		index = slices.IndexFunc(found, foundBundle.mayContainAnyFile)
+	}
 	if index < 0 || source.Locator.GetArchiveId() == s.archive.ID {
 		return nil
 	}

@@ -133,6 +133,7 @@ func (s *Service) Start() {
 		}
 	})
 	s.startWorker(s.maintainAttachment)
+	s.startWorker(s.maintainConfiguredMarker)
 	s.startWorker(s.verifySuspects)
 	s.startWorker(func() {
 		for s.options.Archives.GetAttachment().ID == 0 {

@@ -11,9 +11,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"serafin.example/store/internal/archive/objectstore"
+	"serafin.example/store/internal/base/clock"
 )
 
 // Fault runs before each operation, which is "put", "get", "list" or "erase". It may block. Its error fails the operation.
@@ -27,6 +29,8 @@ type Memory struct {
 	mutex   sync.Mutex
 	objects map[string]memoryObject
 	fault   Fault
+	// bytesPerSecond is set by SetReadRate.
+	bytesPerSecond atomic.Int64
 }
 
 type memoryObject struct {
@@ -103,7 +107,26 @@ func (m *Memory) Get(ctx context.Context, key string, offset, length int64) (io.
 	if length == objectstore.ToEnd {
 		length = int64(len(object.content))
 	}
-	return io.NopCloser(io.NewSectionReader(bytes.NewReader(object.content), offset, length)), nil
+	return io.NopCloser(throttledReader{ctx, io.NewSectionReader(bytes.NewReader(object.content), offset, length), m}), nil
+}
+
+// SetReadRate limits each response to bytesPerSecond; 0 removes the limit.
+func (m *Memory) SetReadRate(bytesPerSecond int64) { m.bytesPerSecond.Store(bytesPerSecond) }
+
+type throttledReader struct {
+	ctx    context.Context
+	source io.Reader
+	store  *Memory
+}
+
+func (r throttledReader) Read(buffer []byte) (int, error) {
+	if bytesPerSecond := r.store.bytesPerSecond.Load(); bytesPerSecond > 0 {
+		buffer = buffer[:min(int64(len(buffer)), bytesPerSecond)]
+		if err := clock.Sleep(r.ctx, time.Duration(int64(len(buffer))*int64(time.Second)/bytesPerSecond)); err != nil {
+			return 0, err
+		}
+	}
+	return r.source.Read(buffer)
 }
 
 func (m *Memory) GetUncached(ctx context.Context, key string) (io.ReadCloser, error) {
