@@ -140,6 +140,21 @@ func (o *oracle) recordRejection(r *request) {
 	}
 }
 
+// recordUnappliedCreate takes the problem, or nil, of any answer that has reached the client.
+func (o *oracle) recordUnappliedCreate(r *request, failure *shard.Problem) {
+	isWrite := r.operation.Kind == shard.OperationKind_OPERATION_KIND_WRITE
+	if !isWrite || !isCreate(r.operation.Request) || !failure.GetIsNotApplied() || r.startTime <= o.lastLossTime {
+		return
+	}
+	o.coverage["create not applied"]++
+	identity := getWriteIdentity(r.getKey(), r.operation.Request)
+	counts := o.unappliedCreateCounts[identity]
+	if counts[r.site.id]++; !failure.MayApplyAtPeer {
+		counts[r.site.id.GetPeer()]++
+	}
+	o.unappliedCreateCounts[identity] = counts
+}
+
 func (o *oracle) checkCreateRejection(r *request, code problem.Code) {
 	key := r.getKey()
 	isJustified := code == problem.FileNotFound && r.operation.MissingFileHash != nil && !slices.ContainsFunc(o.getCreateRecord(key).keys, func(created ids.EnvelopeKey) bool {

@@ -120,6 +120,8 @@ func (r *request) callLeader(attempt *shard.Operation) {
 		case !result.NeedsRetry:
 			if isRejection {
 				r.oracle.recordRejection(r)
+			} else {
+				r.oracle.recordUnappliedCreate(r, result.Problem)
 			}
 			r.finishRequest(result)
 		case r.deadline-r.now < 2*operationRetryDelay:

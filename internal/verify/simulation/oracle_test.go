@@ -49,7 +49,9 @@ type oracle struct {
 	isTruncated      map[logPosition]bool
 	// openWriteCounts counts the submissions of a write that were not rejected.
 	openWriteCounts map[writeIdentity]int
-	creates         map[ids.CreateKey]*createRecord
+	// unappliedCreateCounts counts, among those, the submissions of a create that each site has promised never to apply.
+	unappliedCreateCounts map[writeIdentity][2]int
+	creates               map[ids.CreateKey]*createRecord
 	// lastDetachedTime is the last time at which a detached site applied a command.
 	lastDetachedTime time.Duration
 	// pinEpochs maps the fingerprint of a write with files to the epoch at which its client's node pinned them.
@@ -68,7 +70,7 @@ func newOracle(w *world) *oracle {
 		world: w, envelopes: map[ids.EnvelopeKey]*shownEnvelope{}, chains: map[ids.Hash]chain{},
 		chainsByPosition: map[logPosition]chain{}, isTruncated: map[logPosition]bool{},
 		openWriteCounts: map[writeIdentity]int{}, creates: map[ids.CreateKey]*createRecord{}, pinEpochs: map[string]uint64{},
-		isDeleted: map[ids.FileInfo]bool{},
+		isDeleted: map[ids.FileInfo]bool{}, unappliedCreateCounts: map[writeIdentity][2]int{},
 	}
 }
 
@@ -156,6 +158,11 @@ func (o *oracle) recordShown(key ids.EnvelopeKey, steps chain) {
 	for index := len(shown.steps); index < len(steps); index++ {
 		if request := steps[index].Step.Request; !isExpiry(request) && o.openWriteCounts[getWriteIdentity(key, request)] == 0 {
 			o.failCheck("rejections are final", "%v has %v, whose every submission was rejected", keyDescription(key), stepDescription{steps[index]})
+		}
+		if request := steps[index].Step.Request; isCreate(request) {
+			if identity := getWriteIdentity(key, request); o.openWriteCounts[identity] <= o.unappliedCreateCounts[identity][key.GetOrigin()] {
+				o.failCheck("rejections are final", "site %s has created %v, although each answer ruled that out", key.GetOrigin(), keyDescription(key))
+			}
 		}
 		shown.steps, shown.shownTimes = steps[:index+1], append(shown.shownTimes, o.now)
 	}
