@@ -18,6 +18,7 @@ import (
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/server/diagnostics"
+	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -191,4 +192,16 @@ func TestFullSiteThatCannotFenceItselfIsLedByItsNodeWithMostSpace(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestUploadsContinueBesideAStalledFileChannel(t *testing.T) {
+	knownbug.ExpectFailure(t, "GO13b", "the upload has failed")
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		s.InjectFaults("hold bulk")
+		var operation *history.Operation
+		for startTime := time.Now(); time.Since(startTime) < time.Minute && (operation == nil || !operation.IsSuccess()); time.Sleep(time.Second) {
+			operation = s.SendOnce("a1", s.NewUpload(history.NewFile(scenario.SmallFileSize)))
+		}
+		require.True(t, operation.IsSuccess(), "the upload has failed: %s", operation)
+	})
 }
