@@ -6,7 +6,7 @@
 
 **Cause.** The client repeated a `PUT` that had neither a key nor a condition. Each attempt is a new placement, so the fix of GH4 did not cover it.
 
-**Fix.** The `PUT` takes `Serafin-Holds-Revision`, and the Go client always sends it. If the name was placed since, the request changes nothing: it gets 204 while the hold is active, and otherwise 409. `tenant set` refuses such a repeat by its `revision`. A node also refuses a placement or a release whose client has disconnected, which helps the programs that send no header.
+**Fix.** The `PUT` takes `Serafin-Holds-Revision`, and the Go client always sends it. If the name was placed since, and then released, the request gets 409. The first version also skipped the renewal of an active hold, which caused [HL1](release-ends-unrenewed-placement.md). `tenant set` refuses such a repeat by its `revision`. A node also refuses a placement or a release whose client has disconnected, which helps the programs that send no header.
 
 **Tests.** `TestLateDuplicateOfPlacementKeepsHoldReleased`, `TestLateAttemptOfPlacementChangesNothing`, `TestChangeOfHoldWhoseClientLeftDuringAPauseIsRefused`. The first fails without the fix. The finder's script passes.
 

@@ -10,10 +10,12 @@
 
 | A step attaches | Result |
 | --- | --- |
-| Known content under any name | It counts under that name too, so a new file of the name replaces it. |
+| Known content under any name | It counts under that name too, so a new file of the name replaces it for files of that name. |
 | A file with `replaces` equal to `sha256` | That only checks. |
 | Replaced content as the last file of a name whose current version came with `replaces` | 409 `version_conflict` |
-| The earlier content of a name that never used `replaces` | It is current again, as the manual's rule of the last file says. |
+| The earlier content of a name that never used `replaces` | It stays replaced. |
+
+The first version replaced such content under all its names, and made the earlier content current again, which caused [HL2 and HL3](reattached-file-changes-current-versions.md).
 
 A 409 now names the successor and its hash. That is the way out for an envelope that release 0.3 has left with a replaced last file. The script passes all three parts.
 
