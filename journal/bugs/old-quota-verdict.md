@@ -6,7 +6,9 @@
 
 **Cause.** After an idle period a request waited 100 ms for the refresh, and then used the old verdict.
 
-**Fix.** An old verdict refuses nothing. The request waits up to 2 s for the refresh, and is then accepted. After a refresh that has failed, the last verdict holds, as the manual says.
+**Fix.** A request that an old verdict would refuse waits for the refresh, or gets 503. After a refresh that has failed, the last verdict holds, as the manual says.
+
+**Tried first.** Accepting the request after 2 s, which caused [HQ1](quota-lapses-without-a-leader.md).
 
 **Cost.** That wait.
 

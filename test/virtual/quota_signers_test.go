@@ -17,6 +17,7 @@ import (
 	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
 )
 
 func setUnrecordedQuota(t *testing.T, s *scenario.Scenario, quotaBytes int64) {
@@ -232,4 +233,45 @@ func TestRefusedUploadsDelayNoOtherTenant(t *testing.T) {
 		require.Less(t, time.Since(startTime), 500*time.Millisecond)
 		flood.Wait()
 	}, scenario.WithoutCleanup)
+}
+
+func TestQuotaHoldsWhileAShardHasNoLeader(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		s.WaitForSuccess("a", s.NewCreate(history.NewFile(5000)))
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(4000))})
+		requireQuotaExceeded(t, s.SendOnce("a5", s.NewCreate(history.NewFile(10))))
+		s.InjectFaults("kill witness", "kill a1", "kill a2")
+		for range 20 {
+			time.Sleep(usageLag)
+			require.False(t, s.SendOnce("a5", s.NewCreate(history.NewFile(10))).IsSuccess())
+		}
+		s.InjectFaults("start witness", "start a1", "start a2")
+	}, func(options *testcluster.Options) { options.NodesPerSite = 5 })
+}
+
+func TestUnknownEnvelopeOfAnAbsentSiteDoesNotLiftTheAllowance(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		c, unknownID := s.NewUnrecordedClient("a"), s.CreateEnvelope("b") // It belongs to another tenant.
+		openID := createUnrecordedEnvelope(t, s.NewUnrecordedClient("b"), client.NewFile("document", []byte("document")))
+		setUnrecordedQuota(t, s, 1)
+		s.InjectFaults("kill b")
+		time.Sleep(usageLag)
+		_, err := c.UploadFileForEnvelope(t.Context(), unknownID, newFileOverAllowance())
+		require.NoError(t, err)
+		time.Sleep(usageLag)
+		requireCode(t, client.CodeUnavailable, uploadSmallFile(t, c, unknownID))
+		require.NoError(t, uploadSmallFile(t, c, openID))
+		require.NoError(t, signWithSmallFile(t, c, openID))
+		s.InjectFaults("start b")
+	}, scenario.WithoutCleanup, withOneShard)
+}
+
+func TestTenantWithAQuotaTakesAHoldWithoutHalfOfASite(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1 << 40))})
+		s.InjectFaults("kill a3", "kill a4")
+		time.Sleep(usageLag)
+		updateTenant(t, s, client.TenantUpdate{Holds: []string{"case"}})
+		s.InjectFaults("start a3", "start a4")
+	}, withOneShard, func(options *testcluster.Options) { options.NodesPerSite = 4 })
 }

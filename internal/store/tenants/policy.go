@@ -28,7 +28,7 @@ func (s *Service) UpdateTenant(ctx context.Context, update custody.TenantUpdate)
 	if ids.NewTenant(update.TenantName) != tenant.ID {
 		policy.TenantName = tenant.Policy.GetTenantName()
 	}
-	if tenant.Policy, err = s.JoinTenantPolicy(ctx, tenant, policy); err != nil {
+	if tenant.Policy, err = s.JoinTenantPolicy(ctx, tenant, policy, update.QuotaBytes != nil); err != nil {
 		return Tenant{}, err
 	}
 	if err := s.releaseAlias(ctx, tenant); err != nil {
@@ -52,7 +52,7 @@ func (s *Service) releaseAlias(ctx context.Context, tenant Tenant) error {
 		}
 	}
 	if err == nil && len(release.Restrictions) > 0 && alias.Usage.EnvelopeCount == 0 {
-		_, err = s.JoinTenantPolicy(ctx, alias, release)
+		_, err = s.JoinTenantPolicy(ctx, alias, release, false)
 	}
 	return err
 }
@@ -71,7 +71,7 @@ func (s *Service) RestoreTenantPolicy(ctx context.Context, tenant ids.Tenant, po
 	if change.QuotaRevision = min(change.QuotaRevision, 1); current.Policy.GetQuotaRevision() > 0 {
 		change.QuotaBytes, change.QuotaRevision = current.Policy.QuotaBytes, current.Policy.QuotaRevision
 	}
-	return s.JoinTenantPolicy(ctx, current, change)
+	return s.JoinTenantPolicy(ctx, current, change, false)
 }
 
 // CheckChangeAvailable returns an error if this node knows that no policy can change now.
@@ -84,7 +84,8 @@ func (s *Service) CheckChangeAvailable() error {
 
 // JoinTenantPolicy adds the placements and releases of policy to every shard of both sites, and returns the result.
 // current is a result of GetTenant. The releases that all shards had then are not sent again.
-func (s *Service) JoinTenantPolicy(ctx context.Context, current Tenant, policy *custody.Policy) (*custody.Policy, error) {
+// With setsQuota it fails unless every later request will see the quota.
+func (s *Service) JoinTenantPolicy(ctx context.Context, current Tenant, policy *custody.Policy, setsQuota bool) (*custody.Policy, error) {
 	tenant := current.ID
 	if !policy.IsValid() {
 		return nil, problem.Errorf(problem.InvalidRequest, "the policy of tenant %x is malformed", tenant)
@@ -107,7 +108,9 @@ func (s *Service) JoinTenantPolicy(ctx context.Context, current Tenant, policy *
 		}
 	}
 	if err == nil && policy.QuotaRevision > 0 {
-		err = s.notifyNodes(ctx, tenant, policy.QuotaRevision)
+		if noticeErr := s.notifyNodes(ctx, tenant, policy.QuotaRevision); setsQuota {
+			err = noticeErr
+		}
 	}
 	return policy, err
 }

@@ -22,8 +22,6 @@ const (
 	measureIntervalPerShard = 40 * time.Millisecond
 	minMeasureInterval      = time.Second
 	maxMeasureInterval      = 10 * time.Second
-	// maxRefusalWait is how long after the start of a refresh a request waits for it, if the old status would refuse it.
-	maxRefusalWait = 2 * time.Second
 	// policyRefreshInterval applies without a quota, and matters only if the node has missed the notice of a new one.
 	policyRefreshInterval = 20 * time.Second
 	// maxRefreshWait is how long after the start of a refresh a request may wait for it.
@@ -67,8 +65,8 @@ type cachedQuota struct {
 	status      custody.QuotaStatus
 	minRevision int64
 	// refreshTime is the start of the latest refresh, and refreshed is closed at its end.
-	refreshTime time.Time
-	refreshed   chan struct{}
+	refreshTime, refreshEndTime time.Time
+	refreshed                   chan struct{}
 	// waitDeadline is in the future if status is too old to be used without a wait for refreshed.
 	waitDeadline time.Time
 	// isStatusOld is set until the end of a refresh that follows an idle period.
@@ -91,28 +89,27 @@ func loadOrCreate[T any](values *sync.Map, tenant ids.Tenant) *T {
 }
 
 // getQuotaStatus returns the last known status. The first requests after an idle period wait briefly for a new one.
-// If the old status is a refusal, they wait longer, and are then allowed.
-func (s *Service) getQuotaStatus(tenant ids.Tenant, isRefusal func(custody.QuotaStatus) bool) custody.QuotaStatus {
+// If the old status is a refusal, they wait until the refresh ends, or fail with ctx.
+func (s *Service) getQuotaStatus(ctx context.Context, tenant ids.Tenant, isRefusal func(custody.QuotaStatus) bool) (custody.QuotaStatus, error) {
 	cached, now := loadOrCreate[cachedQuota](&s.cachedQuotas, tenant), time.Now()
 	cached.mutex.Lock()
 	s.refreshIfDue(tenant, cached, now)
-	status, refreshed, deadline := cached.status, cached.refreshed, cached.waitDeadline
-	if cached.isStatusOld && isRefusal(status) {
-		deadline = cached.refreshTime.Add(maxRefusalWait)
+	refreshed, deadline := cached.refreshed, cached.waitDeadline
+	if cached.isStatusOld && isRefusal(cached.status) {
+		deadline = now.Add(refreshTimeout)
 	}
 	cached.mutex.Unlock()
 	if deadline.After(now) {
 		select {
 		case <-refreshed:
 		case <-time.After(deadline.Sub(now)):
+		case <-ctx.Done():
+			return custody.QuotaStatus{}, problem.Unavailablef(problem.ReasonTimeout, "the tenant's usage could not be measured in time").WithNotApplied()
 		}
 	}
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
-	if status = cached.status; cached.isStatusOld && isRefusal(status) {
-		return custody.QuotaStatus{}
-	}
-	return status
+	return cached.status, nil
 }
 
 // peekQuota waits for no refresh. mayRefuseUploads is also true for a quota whose status is old.
@@ -142,7 +139,7 @@ func (s *Service) refreshIfDue(tenant ids.Tenant, cached *cachedQuota, now time.
 	} else if cached.refreshTime.IsZero() || cached.mayHaveQuota() && age >= 2*interval {
 		cached.waitDeadline = now.Add(maxRefreshWait)
 	}
-	cached.isStatusOld = cached.isStatusOld || age >= 2*interval
+	cached.isStatusOld = cached.isStatusOld || age >= 2*interval && now.Sub(cached.refreshEndTime) >= interval
 	request, refreshed := quotaRequest{Tenant: tenant, MinRevision: cached.minRevision, Uploads: slices.Collect(maps.Values(cached.unreportedUploads))}, make(chan struct{})
 	cached.refreshTime, cached.refreshed, cached.unreportedUploads = now, refreshed, nil
 	go func() {
@@ -150,7 +147,7 @@ func (s *Service) refreshIfDue(tenant ids.Tenant, cached *cachedQuota, now time.
 		status, err := s.requestQuotaStatus(s.lifetime, request)
 		cached.mutex.Lock()
 		defer cached.mutex.Unlock()
-		cached.isStatusOld = false
+		cached.isStatusOld, cached.refreshEndTime = false, time.Now()
 		if err != nil {
 			slog.Debug("the quota status of a tenant is not refreshed", "error", err)
 		} else if status.QuotaRevision >= cached.status.QuotaRevision {

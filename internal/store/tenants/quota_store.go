@@ -1,8 +1,10 @@
 package tenants
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"hash"
 	"io"
 	"maps"
@@ -33,12 +35,17 @@ type quotaStore struct {
 // EnforceQuotas wraps store.
 func (s *Service) EnforceQuotas(store storeapi.Store) storeapi.Store { return quotaStore{store, s} }
 
-func (s quotaStore) describeExcess(tenant ids.Tenant) string {
-	return s.service.getQuotaStatus(tenant, func(status custody.QuotaStatus) bool { return status.DescribeExcess() != "" }).DescribeExcess()
+func (s quotaStore) describeExcess(ctx context.Context, tenant ids.Tenant) (string, error) {
+	status, err := s.service.getQuotaStatus(ctx, tenant, func(status custody.QuotaStatus) bool { return status.DescribeExcess() != "" })
+	return status.DescribeExcess(), err
 }
 
 func (s quotaStore) CreateEnvelope(ctx context.Context, tenant ids.Tenant, request *envelope.Request, staged []storeapi.StagedFile, options storeapi.WriteOptions) (storeapi.Receipt, error) {
-	options.QuotaDetail = s.describeExcess(tenant)
+	var err error
+	if options.QuotaDetail, err = s.describeExcess(ctx, tenant); err != nil {
+		storeapi.AbandonFiles(staged)
+		return storeapi.Receipt{}, err
+	}
 	receipt, err := s.Store.CreateEnvelope(ctx, tenant, request, staged, options)
 	if err == nil {
 		s.reportListedFiles(tenant, request.Files)
@@ -61,8 +68,11 @@ func (s quotaStore) reportListedFiles(tenant ids.Tenant, files []*envelope.File)
 }
 
 func (s quotaStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, emit func([]storeapi.RowResult) error) error {
-	bulk.QuotaDetail = s.describeExcess(tenant)
-	err := s.Store.SendBulk(ctx, tenant, bulk, emit)
+	var err error
+	if bulk.QuotaDetail, err = s.describeExcess(ctx, tenant); err != nil {
+		return err
+	}
+	err = s.Store.SendBulk(ctx, tenant, bulk, emit)
 	if err == nil && bulk.QuotaDetail == "" {
 		s.reportListedFiles(tenant, bulk.Documents)
 	}
@@ -70,7 +80,7 @@ func (s quotaStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storea
 }
 
 func (s quotaStore) PutFile(ctx context.Context, tenant ids.Tenant, content storeapi.FileContent) (storeapi.FileReceipt, error) {
-	verdict := s.decideUpload(tenant, content.EnvelopeHint)
+	verdict := s.decideUpload(ctx, tenant, content.EnvelopeHint)
 	content, err := s.admitUpload(ctx, tenant, verdict.Refusal, content, nil)
 	if err != nil {
 		return storeapi.FileReceipt{}, err
@@ -82,12 +92,10 @@ func (s quotaStore) PutFile(ctx context.Context, tenant ids.Tenant, content stor
 
 // StageFile decides once per request, so that a request is not refused for its own earlier files.
 func (s quotaStore) StageFile(ctx context.Context, tenant ids.Tenant, target storeapi.StageTarget, content storeapi.FileContent) (storeapi.StagedFile, error) {
-	verdict := target.Quota.GetVerdict(func() storeapi.QuotaVerdict { return s.decideUpload(tenant, target.Key) })
+	verdict := target.Quota.GetVerdict(func() storeapi.QuotaVerdict { return s.decideUpload(ctx, tenant, target.Key) })
 	refusal := verdict.Refusal
-	if refusal != nil && target.Key != (ids.EnvelopeKey{}) {
-		if envelopeErr := verdict.CheckEnvelope(); envelopeErr != nil {
-			refusal = envelopeErr // The action would get it.
-		}
+	if refusal != nil {
+		refusal = cmp.Or(verdict.CheckEnvelope(), refusal) // An action would get its envelope's error.
 	}
 	content, err := s.admitUpload(ctx, tenant, refusal, content, target.Request.GetFiles())
 	if err != nil {
@@ -99,7 +107,7 @@ func (s quotaStore) StageFile(ctx context.Context, tenant ids.Tenant, target sto
 }
 
 // decideUpload allows the files of an open envelope. Only a refusal waits for the lookup of the envelope.
-func (s quotaStore) decideUpload(tenant ids.Tenant, envelopeKey ids.EnvelopeKey) (verdict storeapi.QuotaVerdict) {
+func (s quotaStore) decideUpload(ctx context.Context, tenant ids.Tenant, envelopeKey ids.EnvelopeKey) (verdict storeapi.QuotaVerdict) {
 	verdict.IsForEnvelope = envelopeKey != (ids.EnvelopeKey{}) && !s.service.isEnvelopeFull(envelopeKey)
 	verdict.CheckEnvelope = func() error { return nil }
 	if verdict.IsForEnvelope {
@@ -111,13 +119,19 @@ func (s quotaStore) decideUpload(tenant ids.Tenant, envelopeKey ids.EnvelopeKey)
 			return verdict
 		}
 	}
-	if refusal := s.service.getQuotaStatus(tenant, func(status custody.QuotaStatus) bool { return status.CheckUpload() != nil }).CheckUpload(); refusal != nil {
+	status, err := s.service.getQuotaStatus(ctx, tenant, func(status custody.QuotaStatus) bool { return status.CheckUpload() != nil })
+	switch refusal := status.CheckUpload(); {
+	case refusal == nil:
+		verdict.Refusal = err
+	case problem.HasCode(verdict.CheckEnvelope(), problem.Unavailable):
+		verdict.Refusal = verdict.CheckEnvelope() // The other site may have the envelope.
+	default:
 		verdict.Refusal = refusal
 	}
 	return verdict
 }
 
-// startEnvelopeCheck returns a function that waits for the result, which is nil unless the envelope certainly accepts no step.
+// startEnvelopeCheck returns a function that waits for the result, which is nil unless the envelope certainly accepts no step at this site.
 func (s quotaStore) startEnvelopeCheck(key ids.EnvelopeKey) func() error {
 	var result error
 	finished := make(chan struct{})
@@ -125,7 +139,7 @@ func (s quotaStore) startEnvelopeCheck(key ids.EnvelopeKey) func() error {
 		defer close(finished)
 		ctx, cancel := context.WithTimeout(s.service.lifetime, envelopeLookupTimeout)
 		defer cancel()
-		if status, err := s.service.options.GetEnvelopeStatus(ctx, key); problem.HasCode(err, problem.NotFound) || problem.HasCode(err, problem.Purged) {
+		if status, err := s.service.options.GetEnvelopeStatus(ctx, key); isEnvelopeAbsent(err) {
 			result = err
 		} else if err == nil && status.IsTerminal() {
 			result = problem.Errorf(problem.InvalidTransition, "envelope %s accepts no further step", key.GetID())
@@ -135,6 +149,13 @@ func (s quotaStore) startEnvelopeCheck(key ids.EnvelopeKey) func() error {
 		<-finished
 		return result
 	}
+}
+
+// isEnvelopeAbsent includes the answers for an unknown id of the other site while that is gone.
+func isEnvelopeAbsent(err error) bool {
+	refusal, isProblem := errors.AsType[*problem.Error](err)
+	return isProblem && (refusal.Code == problem.NotFound || refusal.Code == problem.Purged ||
+		refusal.Reason == problem.ReasonHomeUnreachable || refusal.Reason == problem.ReasonOriginDestroyed)
 }
 
 // meterUpload counts a stored file against the allowance, unless it is for an open envelope.
