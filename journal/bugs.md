@@ -1,27 +1,50 @@
 # Bugs
 
 One row per id. A bug counts as open while any part of it is, and then has a test that is expected to fail.
-G ids are bugs of `d58896e5` that independent testers found before the work on release 0.4. HA, HB, HC, HE, HF, HL, HM, HQ and HR ids were found during that work, some of them in its own fixes.
+G ids are bugs of `d58896e5` that independent testers found before the work on release 0.4. HA, HB, HC, HE, HF, HL, HM, HN, HP, HQ and HR ids were found during that work, some of them in its own fixes.
 Z ids are bugs of `04f48ff`. K and N ids are bugs of `05315de`, U ids those of the unreleased recovery code, and T ids gaps in the checks. CI ids were found by the test suite.
 Each other prefix stands for one [tester](independent-tests.md) or one piece of work, which the entry names. All finders are models.
 CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature and a rate. TP3 is the [cost](bugs/recover-replaces-replica-at-version-1.md) of the fix of TK2.
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
+| GH2 | open | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
+| GK2 | open | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
+| GC6 | open | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
+| GK3 | open | `TestIsolatedSiteDeliversNewEnvelopesAfterAnUndecidedStep` | [undecided-step-stops-isolated-feed](bugs/undecided-step-stops-isolated-feed.md) |
 | GE12 | open | `TestQuotaCountsRecords` | [quota-ignores-records](bugs/quota-ignores-records.md) |
-| OV1 | open | | [minimum-window](minimum-window.md) |
-| SN1 | open | | [Waits of over 1 s before the verdict on a slow node](hedges.md#not-solved) |
-| Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope` | [power-cuts](power-cuts.md) |
-| Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator`, `TestPowerCutDuringAReturnDoubtsNoVoidedCreate`, `TestPowerCutBeforeATakeoverArrivesNeedsNoOperator` | [power-cuts](power-cuts.md) |
-| Z14 | open | `TestTrustedAnchorsNeedNoOperatorAfterPowerCuts` | [power-cuts](power-cuts.md) |
-| Z24 | open | | A stale clone of a node makes the original exit |
-| K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
-| K36b | open | | The rest of K36: a step in flight while another program fills two disks. [full-site](full-site.md#a-full-site-that-cannot-fence-itself) |
-| SR1 | open | | [version-5-on-separate-machines](version-5-on-separate-machines.md) |
-| SX1 | open | `TestFewBytesToASlowNodeAreNoCongestion`, `TestSeedingResumesAfterTheSendingLeaderFails` | [slow-site-looks-like-a-full-link](bugs/slow-site-looks-like-a-full-link.md) |
+| GT1 | open | `TestStatusOfAnOwedEnvelopeIsReadWithoutItsHistory` | [long-envelope-stalls-catch-up](bugs/long-envelope-stalls-catch-up.md) |
+| GT4 | open | `TestLongNamesDoNotExceedTheHistoryCache` | [long-names-exceed-the-cache](bugs/long-names-exceed-the-cache.md) |
+| GT5 | open | `TestRecordsThatAreArchivedAtOnceAreChargedToTheMemoryBudget` | [archiving-is-bounded-by-count](bugs/archiving-is-bounded-by-count.md) |
+| GS17 | open | `TestResponseThatWaitsForItsClientIsChargedToTheMemoryBudget` | [slow-reads-are-not-charged](bugs/slow-reads-are-not-charged.md) |
+| GS4 | open | `TestTenantThatFloodsEveryClassLeavesMemoryForAnother` | [tenant-share-is-per-class](bugs/tenant-share-is-per-class.md) |
+| GT2 | open | `TestConcurrentChecksOfASmallFileShareOneRead` | [parallel-signers-repeat-file-checks](bugs/parallel-signers-repeat-file-checks.md) |
+| GT3 | open | `TestSimultaneousExpiriesArePacedLikeTheirBulkSend` | [simultaneous-expiry-is-not-paced](bugs/simultaneous-expiry-is-not-paced.md) |
+| GT6 | open | `TestIdleLongPollsCauseNoCallPerShard` | [idle-polls-call-every-shard](bugs/idle-polls-call-every-shard.md) |
+| GT8 | open | `TestOverloadOfManyNodesAdmitsNoRequestThatWaitsBeyondItsTimeout` | [overload-silences-requests](bugs/overload-silences-requests.md) |
+| GT10 | open | `TestCatchUpDoesNotStarveLiveRequests` | [catch-up-starves-signers](bugs/catch-up-starves-signers.md) |
+| GE6 | open | `TestRebuiltSiteIsReadyOnlyOnceItCanServeItsRecords` | [rebuilt-site-is-ready-without-files](bugs/rebuilt-site-is-ready-without-files.md) |
+| GT7 | open | `TestDocumentOfABulkSendCrossesTheLinkOnceInACatchUp` | [shared-document-crosses-per-node](bugs/shared-document-crosses-per-node.md) |
+| GT9 | open | `TestNodesThatShareACoreDoNotKeepReportingEachOtherAsDown` | [idle-nodes-never-become-ready](bugs/idle-nodes-never-become-ready.md) |
+| GE7 | open | `TestGracefulRestartInSyncWithADeadNodeKeepsListsComplete` | [graceful-restart-awaits-dead-voter](bugs/graceful-restart-awaits-dead-voter.md) |
+| GO13b | open | `TestUploadsContinueBesideAStalledFileChannel` | [uploads-fail-beside-stalled-file-channel](bugs/uploads-fail-beside-stalled-file-channel.md) |
+| HA2 | open | `TestIDOfAnotherTenantIsNeverReportedAsLost` | [foreign-id-reported-as-lost](bugs/foreign-id-reported-as-lost.md) |
+| NI1 | open | `TestRecoveredStepIsDeliveredOnceInAChainOfCursors` | [recovered-step-is-delivered-twice](bugs/recovered-step-is-delivered-twice.md) |
+| NI2 | open | `TestReadDoesNotGoBackwardsAfterTheTakeoverOfARestoredSite` | [restored-site-takeover-goes-backwards](bugs/restored-site-takeover-goes-backwards.md) |
+| NI3 | open | `TestCreateInFlightBesideAnImportIsAcceptedByAnIsolatedSite` | [import-abandons-other-creates](bugs/import-abandons-other-creates.md) |
+| OV1 | open | `TestOverloadOfSeveralNodesKeepsTheLatency` | [minimum-window](minimum-window.md) |
+| SN1 | open | `TestNodeWithASaturatedNetworkDelaysNoRequestForASecond` | [Waits of over 1 s before the verdict on a slow node](hedges.md#not-solved) |
+| Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope`, `TestPowerCutOfALoneSiteThatWroteNothingNeedsNoOperator` | [power-cuts](power-cuts.md) |
+| Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator`, `TestPowerCutDuringAReturnDoubtsNoVoidedCreate`, `TestPowerCutBeforeATakeoverArrivesNeedsNoOperator`, `TestPowerCutDuringALongCatchUpNeedsNoOperator` | [power-cuts](power-cuts.md) |
+| Z14 | open | `TestTrustedAnchorsNeedNoOperatorAfterPowerCuts`, `TestPowerCutOfTwoNodesWithoutTheWitnessBlocksNothing` | [power-cuts](power-cuts.md) |
+| Z24 | open | `TestStaleCloneDoesNotStopTheOriginal` | [stale-clone-stops-the-original](bugs/stale-clone-stops-the-original.md) |
+| K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge`, `TestBackupIsCompleteDuringEachOutage` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
+| K36b | open | `TestStepInFlightWhileTwoDisksFillAtOnceBlocksNoShard` | The rest of K36: a step in flight while another program fills two disks. [full-site](full-site.md#a-full-site-that-cannot-fence-itself) |
+| SR1 | open | `TestCatchUpDoesNotStarveLiveRequests` | [version-5-on-separate-machines](version-5-on-separate-machines.md) |
+| SX1 | open | `TestFewBytesToASlowNodeAreNoCongestion`, `TestSeedingResumesAfterTheSendingLeaderFails`, `TestUploadsToASlowSiteGetNo429ForTheLink` | [slow-site-looks-like-a-full-link](bugs/slow-site-looks-like-a-full-link.md) |
 | K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bugs/late-verdict.md) |
 | K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites`, `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` | [stop-leaves-writes-ambiguous](bugs/stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bugs/snapshots-block-writes.md) |
-| U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer` | [return-stalls-signing](bugs/return-stalls-signing.md), [needless-fork](bugs/needless-fork.md), [false-cold-start](bugs/false-cold-start.md), [all-clocks-stopped](bugs/all-clocks-stopped.md) |
+| U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer`, `TestUnacknowledgedStepForksNothingAfterAPowerLoss` | [return-stalls-signing](bugs/return-stalls-signing.md), [needless-fork](bugs/needless-fork.md), [false-cold-start](bugs/false-cold-start.md), [all-clocks-stopped](bugs/all-clocks-stopped.md) |
 | HT3 | open | `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` | [uncommitted-tail-is-merged](bugs/uncommitted-tail-is-merged.md) |
 | EE3 | open | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` | [refuting-voter-is-not-counted](bugs/refuting-voter-is-not-counted.md) |
 | EE4 | open | `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bugs/kept-create-behind-backlog.md) |
@@ -30,8 +53,22 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | TK1 | open | `TestChangeOfPermissionsIsNoRestore` | [chmod-looks-like-restore](bugs/chmod-looks-like-restore.md) |
 | TW3 | open | `TestRowIsAcceptedInACutThatDropsTheDenialReply` | [cut-drops-denial-reply](bugs/cut-drops-denial-reply.md) |
 | TW2 | open | `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
+| Z19 | open | `TestWaitForAFirstBootstrapNamesAReadOnlyMarker`, `TestFirstStartWithAReadOnlyConfigurationBecomesReady` | [read-only-first-start](bugs/read-only-first-start.md) |
+| K15 | open | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestSignatureVerifiesTheFilesAtBothSites`, `TestRequestBeyondItsBudgetFindsRecentDamage` | [damaged-file-answers](bugs/damaged-file-answers.md) |
+| RD1 | open | `TestSiteWithEvidenceOfItsRestoreRefusesUnknownKeys`, `TestMarkedRepeatOfAForgottenCreateWaitsForRecovery`, `TestNextEpochRepeatsNoKeyOfTheStoredEpochOrItsSuccessors`, `TestRepeatOfACreateThatARestoreErasedMakesNoSecondEnvelope` | Fixed wherever there is evidence: [forgotten-creates](forgotten-creates.md) |
+| LE2 | open | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime`, `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps`, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep`, `TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension` | [time-after-suspension](bugs/time-after-suspension.md) |
 | DR2 | open | `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers`, `TestNodeThatIsRestoredWithItsMemoryCompletesNoFreshnessRound`, `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` | [restore-without-evidence](bugs/restore-without-evidence.md) |
+| AV3 | open | `TestCreateWhoseClientLeftDuringAPauseIsNotApplied`, `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut`, `TestResumedSiteAbandonsAppendedCreateAndAcceptsNewKeys`, `TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes`, `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites`, `TestCreateAtASitePausedAsItDetachesMakesOneEnvelope` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
+| TR2 | open | `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites`, `TestCreatesThatWereResetDuringAPauseAreNotAppliedOverHTTP2` | [close-alert-hides-request-age](bugs/close-alert-hides-request-age.md) |
+| U3 | open | `TestRecoveryOfRestoredMachinesStopsAtLateEvidence`, `TestRecoveryNeedsConfirmationUnlessACopyHasAllSteps`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss`, `TestRestoreOfAllProcessesRepeatsNoVersion`, `TestIsolatedSiteThatIsRestoredToBeforeItsCutNoticesItsLoss` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md), [stray-file-404](bugs/stray-file-404.md), [damaged-replica-merged-last](bugs/damaged-replica-merged-last.md), [restore-without-evidence](bugs/restore-without-evidence.md), [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
+| FN1 | open | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bugs/withdrawn-create-after-site-loss.md) |
 | K43 | open | `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNodeAfterTheCut`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bugs/verify-without-keys.md), [removed-node-certificate](bugs/removed-node-certificate.md) |
+| EE5 | open | `TestLinkThatDropsMostPacketsGivesNoVerdict` | [lossy-link-gives-verdict](bugs/lossy-link-gives-verdict.md) |
+| TN3 | open | `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites`, `TestCreateAtAPausedSiteMakesOneEnvelopeAfterTheWitnessLostItsDisk` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
+| U5 | open | `TestReportNamesSlowRequestsThatNoFaultExplains`, `TestSlowRequestHasItsConnectDurationAndAnswerID`, `TestNoRequestWaitsForASecondWithoutAFault` | [shortfalls-of-unreleased-work](bugs/shortfalls-of-unreleased-work.md) |
+| CI5 | open | `TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration`, `TestDeclarationEndsUnderLoadJustAfterTheDestroyedSiteStartedEmpty` | [declaration-hang-after-empty-start](bugs/declaration-hang-after-empty-start.md) |
+| EE6 | open | `TestPowerCutWithAKeyPendingAtBothSitesNeedsNoOperator` | [reboot-after-graceful-stop](bugs/reboot-after-graceful-stop.md) |
+| CI25b | open | `TestReplicaThatLacksAnAcknowledgedTwoSiteStepStops`, `TestUnpredictedOutcomeIsConfirmedBeforeTheNextShipment`, `TestCandidateThatDetectsItsDivergenceNeverServes`, `TestFollowerWithOtherInputsLacksNoAcknowledgedTwoSiteStep` | [divergence-at-a-transfer](bugs/divergence-at-a-transfer.md#ci25b-predictions) |
 | GO11 | fixed | `TestDecommissionKeepsTheOnlyDisksOfAnEnvelope` | [decommission-gave-up-only-disks](bugs/decommission-gave-up-only-disks.md) |
 | GO10 | fixed | `TestShardWaitsForAReplacedVoterUntilItReturns` | [replacement-ended-wait-for-disk](bugs/replacement-ended-wait-for-disk.md) |
 | GK6 | fixed | `TestOnlyAConfirmedLossGivesUpTheVotersOfAnEnvelope` | [replaced-machines-lost-envelopes](bugs/replaced-machines-lost-envelopes.md) |
@@ -70,7 +107,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | GB1 | fixed | `TestSlowRunDropsNoRecordOfLaterRun`, `TestVerifyNamesObjectThatWasPutBack`, `TestRepositoryOfFirstFormatIsReadAndRaised`, `TestRestoreEqualsClusterAfterRandomOverlappingAndKilledCommands` | [overlapping-runs-damage-inventory](bugs/overlapping-runs-damage-inventory.md) |
 | GB5 | fixed | `TestPolicyOfPurgedEnvelopeIsNeverDamage` | [killed-run-leaves-unrecorded-policy](bugs/killed-run-leaves-unrecorded-policy.md) |
 | GB10 | fixed | `TestMissingSealKeyOrPurgedBundleCostsNothingElse`, `TestDamagedSourceOrDescriptorCostsNoEnvelope`, `TestRepositoryOfFirstFormatIsReadAndRaised` | [damaged-source-blocks-repository](bugs/damaged-source-blocks-repository.md) |
-| GB21 | fixed | `TestPurgeOfForkHasTimeOfItsResolution`, `TestPruneCorrectsTombstoneWithTimeOfLastStep` | [resolved-purge-has-old-time](bugs/resolved-purge-has-old-time.md) |
+| GB21 | fixed | `TestPurgeOfForkHasTimeOfItsResolution`, `TestPruneCorrectsTombstoneWithTimeOfLastStep`, `TestPruneCorrectsTombstoneWhoseBundleLacksLastStep` | [resolved-purge-has-old-time](bugs/resolved-purge-has-old-time.md) |
 | GB13 | fixed | `TestDeletedFormerBranchIsReportedAfterItsEnvelopeChanges` | [deleted-former-branch-unreported](bugs/deleted-former-branch-unreported.md) |
 | GB7 | fixed | `TestFullRunReplacesDeletedSharedFile` | [full-run-keeps-missing-shared-file](bugs/full-run-keeps-missing-shared-file.md) |
 | GX8 | fixed | `TestErrorPageOfProxyProvesNoAbsence` | [proxy-404-counts-as-absence](bugs/proxy-404-counts-as-absence.md) |
@@ -106,7 +143,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | GV15 | fixed | `TestErasureRemovesReplacedFiles` | [replaced-files-outlast-purge](bugs/replaced-files-outlast-purge.md) |
 | GV16 | fixed | `TestRebuiltSiteLeavesAnAbandonedConfiguredLocationEmpty` | [rebuild-attaches-abandoned-location](bugs/rebuild-attaches-abandoned-location.md) |
 | GF7 | fixed | `TestCompactionContinuesAfterAPackThatFails` | [one-pack-stops-compaction](bugs/one-pack-stops-compaction.md) |
-| GE2 | fixed | `TestOperatorTokenAloneRestoresNoUnsealedRecord`, `TestMalformedRecordIsListedAsSuch` | [restore-endpoint-forges-records](bugs/restore-endpoint-forges-records.md) |
+| GE2 | fixed | `TestOperatorTokenAloneRestoresNoUnsealedRecord`, `TestMalformedRecordIsListedAsSuch`, `TestOperatorTokenAloneCopiesNoSealedEnvelopeToOtherTenant` | [restore-endpoint-forges-records](bugs/restore-endpoint-forges-records.md) |
 | GS1 | fixed | `TestFirstReadOfBackupHasAuditRecord` | [incomplete-backup-has-no-audit-record](bugs/incomplete-backup-has-no-audit-record.md) |
 | GS6 | fixed | `TestAuditRecordOfTenantUpdateNamesEveryHold` | [audit-record-omits-holds](bugs/audit-record-omits-holds.md) |
 | GS15 | fixed | `TestChangesThatAnOutageRefusesHaveNoAuditRecord` | [outage-floods-audit-log](bugs/outage-floods-audit-log.md) |
@@ -115,6 +152,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | GK1 | fixed | `TestForwardedCreateThatTakesEffectIsNeverCalledNotApplied` | [forwarded-create-called-not-applied](bugs/forwarded-create-called-not-applied.md) |
 | GH6 | fixed | `TestFeedWaitsForAnUndecidedCreateWithTheSameKey` | [catch-up-omits-duplicate-of](bugs/catch-up-omits-duplicate-of.md) |
 | GH7 | fixed | `TestGrantedStepStaysFinalAfterResyncAndTheNextDetach` | [resync-ends-finality](bugs/resync-ends-finality.md) |
+| GL10 | fixed | `TestCursorIsLostIfAnEarlierTimeReusesItsPosition`, `TestCursorAtALostRowStaysValidAfterAReseeding` | [cursor-survives-restore-with-earlier-clock](bugs/cursor-survives-restore-with-earlier-clock.md) |
 | GE18 | fixed | `TestRepeatAtOneURLNamesTheSitesOfEarlierAttempts`, `TestTransportDoesNotReplayACreate`, `TestHAProxyClosesTheRequestOfAPausedNodeAndMarksItsRepeat` | [load-balancer-duplicates-create](bugs/load-balancer-duplicates-create.md) |
 | GE5 | fixed | `TestConcurrentCallWithOneKeyReportsTheRunningAttempt` | [concurrent-calls-with-one-key](bugs/concurrent-calls-with-one-key.md) |
 | GC4 | fixed | `TestSessionReadFollowsEventsAndListItems` | [session-read-behind-event](bugs/session-read-behind-event.md) |
@@ -136,10 +174,23 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | GC11 | fixed | `TestUploadAfterAVersionConflictNamesItsEnvelope` | [sign-by-address-uploads-without-envelope](bugs/sign-by-address-uploads-without-envelope.md) |
 | GS13 | fixed | `TestOldQuotaVerdictRefusesNoCreateBesideASlowMeter` | [old-quota-verdict](bugs/old-quota-verdict.md) |
 | GS8 | fixed | `TestListedFileAndRepeatedUploadAreAcceptedOverTheAllowance` | [post-of-listed-file-is-refused](bugs/post-of-listed-file-is-refused.md) |
+| GO13 | fixed | `TestStalledFileChannelIsACriticalFinding` | [status-misses-stalled-file-channel](bugs/status-misses-stalled-file-channel.md) |
+| GE9 | fixed | `TestShardsInDoubtAreCriticalAndDoNotCountAsServing` | [doubt-is-no-critical-finding](bugs/doubt-is-no-critical-finding.md) |
+| GO4 | fixed | `TestStopIsUnsafeBesideANodeWithALostRoute` | [stop-beside-lost-route](bugs/stop-beside-lost-route.md) |
+| GO7 | fixed | `TestDrainFailsInTimeAndMovesNothingToASiteWithoutQuorums` | [drain-to-site-without-quorum](bugs/drain-to-site-without-quorum.md) |
+| GO3 | fixed | `TestFenceIsRefusedWhileTheFencedSiteIsStopped` | [fence-beside-stopped-fenced-site](bugs/fence-beside-stopped-fenced-site.md) |
+| GO5 | fixed | `TestNodeWithoutARouteReportsTheOtherSite` | [status-of-node-without-route](bugs/status-of-node-without-route.md) |
+| GO6 | fixed | `TestLoneSiteOwesOnlyTheFilesThatItLacks` | [owed-files-of-lone-site](bugs/owed-files-of-lone-site.md) |
 | GV6 | fixed | `TestRebuiltSiteAwaitsItsArchiveAlthoughNothingWasEvicted` | [rebuilt-site-forgets-archive](bugs/rebuilt-site-forgets-archive.md) |
 | GV7 | fixed | `TestPurgeDuringARebuildReportsNoLostFile` | [purge-in-rebuild-reports-loss](bugs/purge-in-rebuild-reports-loss.md) |
 | GV11 | fixed | `TestSlowAttachKeepsAConcurrentMove` | [overlapping-attach-reverts-move](bugs/overlapping-attach-reverts-move.md) |
+| GE14 | fixed | `TestRebuiltSiteLearnsTheTimeOfTheLastBackup` | [rebuilt-site-forgets-backup](bugs/rebuilt-site-forgets-backup.md) |
 | GE20 | fixed | `TestAcceptedObjectLockPostponesAnErasureWithoutAFailure` | [object-lock-reports-failure](bugs/object-lock-reports-failure.md) |
+| GO9 | fixed | `TestDeadNodeIsNotDecommissionedBesideRelease02` | [dead-node-removed-beside-release-0.2](bugs/dead-node-removed-beside-release-0.2.md) |
+| GP1 | fixed | `TestPageShowsTheDetailOfARefusal` | [page-drops-refusal](bugs/page-drops-refusal.md) |
+| GP2 | fixed | `TestUncoveredGroupsOfAnIntactSiteNameTheDownNodesOfItsPeer` | [uncovered-advice-for-intact-site](bugs/uncovered-advice-for-intact-site.md) |
+| GP3 | fixed | `TestAdviceSendsTheOperatorToTheOtherSiteBeforeADeclaration` | [advice-declares-in-link-cut](bugs/advice-declares-in-link-cut.md) |
+| GP4 | fixed | `TestNewSignInClearsTheRefusalOfAToken`, `TestRowOfADegradedNodeFitsANarrowScreen` | [page-keeps-error-and-overflows](bugs/page-keeps-error-and-overflows.md) |
 | GS21 | fixed | `TestRefusedUploadsDelayNoOtherTenant` | [refused-uploads-delay-other-tenants](bugs/refused-uploads-delay-other-tenants.md) |
 | GV1 | fixed | `TestUnreadableBundleIsWrittenAgain`, `TestUnreadableBundleNeitherBlocksADeclarationNorRemovesAStep` | [unreadable-bundle-never-repaired](bugs/unreadable-bundle-never-repaired.md) |
 | GV3 | fixed | `TestRecordOfAnEvictedEnvelopeTakesOneRequestToTheStore` | [evicted-record-reads-each-root](bugs/evicted-record-reads-each-root.md) |
@@ -170,12 +221,14 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | GC9 | fixed | `TestHAProxyClosesTheRequestOfAPausedNodeAndMarksItsRepeat` | [paused-node-behind-haproxy](bugs/paused-node-behind-haproxy.md) |
 | GC14 | fixed | `TestLinkAnswersAPreflight` | [link-refuses-preflight](bugs/link-refuses-preflight.md) |
 | GE16 | fixed | `TestCommandsUnderUnusualSettings` | [bulk-send-needs-read-scope](bugs/bulk-send-needs-read-scope.md) |
+| GD2 | fixed | `TestReservationAvoidsPortsThatTheKernelOffersToOtherPrograms` | [dev-port-taken-by-another-process](bugs/dev-port-taken-by-another-process.md) |
 | FV1 | fixed | `TestRecoveryAfterAPowerLossNeedsTheStatementThatTheDisksAreTheNewest`, `TestRebootedWitnessNeedsTheStatementThatItsDiskIsTheNewest`, `TestDamagedReplicasAreKeptWhileLossIsUnacknowledged` | [commands-gave-up-data-unasked](bugs/commands-gave-up-data-unasked.md) |
 | FV2 | fixed | `TestLateLossRequestsChangeNothing` | [late-acknowledgement-cleared-loss](bugs/late-acknowledgement-cleared-loss.md) |
 | FV3 | fixed | `TestDiskLossExcusesOnlyStepsWithoutCopy`, `TestStepsOfAKilledNodeAreListedByTheirHashes` | [checker-excused-stored-steps](bugs/checker-excused-stored-steps.md) |
 | GF10 | fixed | `TestWriteThatACutHasDelayedDoesNotReviveAFile`, `TestNodeRefusesWritesAndRenewalsJustAfterALongStall` | [late-write-revives-deleted-file](bugs/late-write-revives-deleted-file.md) |
 | GF11 | fixed | `TestRestoredFileDirectoriesDoNotReviveAPurgedFile` | [restored-files-directory-revives-purged-file](bugs/restored-files-directory-revives-purged-file.md) |
 | HA1 | fixed | `TestListAdvancesIfAnOversizedSurveyOmitsAShard` | [list-cursor-never-advances](bugs/list-cursor-never-advances.md) |
+| HA3 | fixed | `TestRecoveryOfAKilledSiteDropsAConflictingStepWithoutAReceipt`, `TestOnlyProvenDisksExcludeAForgottenConfirmation` | [recover-forks-unacknowledged-step](bugs/recover-forks-unacknowledged-step.md) |
 | HB1 | fixed | `TestRestoreReportsDamageThatFollowsItsCheck` | [skip-damaged-omits-hold](bugs/skip-damaged-omits-hold.md) |
 | HB2 | fixed | `TestRestoreReportsDamageThatFollowsItsCheck`, `TestExportReportsBundleThatIsDeletedAfterItsCheck` | [skip-damaged-omits-envelope](bugs/skip-damaged-omits-envelope.md) |
 | HB3 | fixed | `TestLockIsDeletedAfterRemount` | [unmount-leaves-lock](bugs/unmount-leaves-lock.md) |
@@ -188,15 +241,38 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | HC5 | fixed | `TestCommandsUnderUnusualSettings` | [empty-variable-selects-other-tenant](bugs/empty-variable-selects-other-tenant.md) |
 | HC6 | fixed | `TestBulkSendResumesWithoutTheScopeRead` | [resumed-bulk-send-needs-read-scope](bugs/resumed-bulk-send-needs-read-scope.md) |
 | HC7 | fixed | `TestIncompleteHTTP2HeadersEndTheConnection` | [http2-header-timeout](bugs/http2-header-timeout.md) |
+| HC8 | fixed | `TestSlowBodyEndsWithItsLastByte` | [slow-http2-body-counts-as-latency](bugs/slow-http2-body-counts-as-latency.md) |
 | HC9 | fixed | `TestRowsListedAfterTheClientLeftStayOpen` | [abandoned-bulk-void](bugs/abandoned-bulk-void.md) |
 | HC10 | fixed | `TestPaddedKeyIsRefusedOverHTTP2` | [padded-key-over-http2](bugs/padded-key-over-http2.md) |
+| HE1 | fixed | `TestShutdownAnswersProbesUntilRunningRequestsEnd` | [haproxy-cuts-requests-of-a-stopping-node](bugs/haproxy-cuts-requests-of-a-stopping-node.md) |
+| HE2 | fixed | `TestUploadAfterAVersionConflictNamesItsEnvelope` | [sign-by-address-starves-in-an-outage](bugs/sign-by-address-starves-in-an-outage.md) |
+| HE3 | fixed | `TestNewArchiveMakesNoErasedPurgeLate` | [attach-makes-erased-purges-late](bugs/attach-makes-erased-purges-late.md) |
+| HE4 | fixed | `TestRefusedInlineFilesDoNotDelayTheErasure` | [refused-inline-files-delay-erasure](bugs/refused-inline-files-delay-erasure.md) |
+| HE5 | fixed | `TestAbsolutePathMayLeaveAndReenterTheDirectory` | [import-refuses-reentering-path](bugs/import-refuses-reentering-path.md) |
+| HF1 | fixed | `TestRecordOfAnEvictedEnvelopeAvoidsASlowStore` | [slow-archive-blocks-records](bugs/slow-archive-blocks-records.md) |
+| HF2 | fixed | `TestUploadAtASiteWithAnArchiveWaitsForNoSlowOrDeadNode` | [archive-search-delays-uploads](bugs/archive-search-delays-uploads.md) |
+| HF3 | fixed | `TestBundlesThatADeclarationCannotReadAreServedAfterTheFault`, `TestCallerOfRelease03GetsAnErrorForUnreadableFiles` | [declaration-forgets-unreadable-bundles](bugs/declaration-forgets-unreadable-bundles.md) |
+| HF4 | fixed | `TestCopyAtTheSameLocationIsReadBackBeforeTheSiteIsInSync`, `TestOutdatedConfigurationDoesNotRevertAMove` | [move-under-same-name-unchecked](bugs/move-under-same-name-unchecked.md) |
+| HF5 | fixed | `TestSiteRebuiltDuringTheUpgradeAttachesOnlyAnUnmovedConfiguredArchive`, `TestConfiguredArchiveWithoutAGenerationNeedsItsMarker` | [rebuild-in-upgrade-omits-archive](bugs/rebuild-in-upgrade-omits-archive.md) |
+| HF6 | fixed | `TestDeclarationRestoresHotCopiesWithoutEviction` | [declaration-omits-hot-copies](bugs/declaration-omits-hot-copies.md) |
+| HL1 | fixed | `TestConditionalPlacementOutlastsReleaseThatHasNotReadIt` | [release-ends-unrenewed-placement](bugs/release-ends-unrenewed-placement.md) |
+| HL2 | fixed | `TestNewFileOfSecondNameConflictsOnlyUnderThatName` | [reattached-file-changes-current-versions](bugs/reattached-file-changes-current-versions.md) |
+| HL3 | fixed | `TestReattachedOriginalStaysReplaced` | [reattached-file-changes-current-versions](bugs/reattached-file-changes-current-versions.md) |
+| HL4 | fixed | `TestRetentionAfterDisputedCompletionStartsWithTheUndisputedTime`, `TestCreateWaitsOnlyIfADisputedTimeIsPastItsExpiry` | [disputed-step-time-ends-deadlines](bugs/disputed-step-time-ends-deadlines.md) |
+| HL5 | fixed | `TestUpdateSendsNoReleaseThatAllShardsHave`, `TestRepliesOmitOnlyAPolicyWithAKnownDigest` | [released-holds-stall-tenant-commands](bugs/released-holds-stall-tenant-commands.md) |
 | HM1 | fixed | `TestResumedWitnessAsksBothSitesAgainAfterItsReplacementHasRun` | [resumed-witness-grants-takeover](bugs/resumed-witness-grants-takeover.md) |
 | HM2 | fixed | `TestOldReplicaOfTheSurvivorDoesNotUndoADeclaration` | [merge-undoes-declaration](bugs/merge-undoes-declaration.md) |
 | HM3 | fixed | `TestReturnedDiskRestoresEachStepOnlyOnceItsFileIsBack` | [merge-adds-steps-without-files](bugs/merge-adds-steps-without-files.md) |
 | HM4 | fixed | `TestOpenEnvelopeWithAnAcceptedLossCanBeVoidedAndPurged` | [lost-file-blocks-void](bugs/lost-file-blocks-void.md) |
+| HM5 | fixed | `TestFullNodeThatIsNotDegradedLeadsNoShard`, `TestSiteWithThreeFullNodesOfFiveServesEveryShard`, `TestFullSiteThatCannotFenceItselfIsLedByItsNodeWithMostSpace`, `TestShardWithoutALeaderThatHasSpaceLacksSpace` | [full-leader-blocks-both-sites](bugs/full-leader-blocks-both-sites.md) |
+| HM6 | fixed | `TestNodeWithALostRouteGetsNoReplica`, `TestDecommissionMustLeaveHalfOfTheNodesWithRoutes` | [replicas-move-to-nodes-without-route](bugs/replicas-move-to-nodes-without-route.md) |
+| HQ1 | fixed | `TestQuotaHoldsWhileAShardHasNoLeader` | [quota-lapses-without-a-leader](bugs/quota-lapses-without-a-leader.md) |
+| HQ2 | fixed | `TestTenantWithAQuotaTakesAHoldWithoutHalfOfASite` | [hold-needs-the-quota-notice](bugs/hold-needs-the-quota-notice.md) |
+| HQ3 | fixed | `TestUnknownEnvelopeOfAnAbsentSiteDoesNotLiftTheAllowance` | [unknown-envelope-lifts-the-allowance](bugs/unknown-envelope-lifts-the-allowance.md) |
 | HR1 | fixed | `TestDecommissionRemovesNoRunningVoterBesideStoppedOnes`, `TestWorkingVoterIsNotRemovedIfTheOthersLackAMajority` | [shrink-removes-a-running-voter](bugs/shrink-removes-a-running-voter.md) |
 | HR2 | fixed | `TestRunningNodesOfRelease03AreNoMissingDisks`, `TestAddedNodeIsNoLostDisk` | [old-nodes-counted-as-lost-disks](bugs/old-nodes-counted-as-lost-disks.md) |
 | HR3 | fixed | `TestAddedNodeIsNoLostDisk` | [old-nodes-counted-as-lost-disks](bugs/old-nodes-counted-as-lost-disks.md) |
+| NI4 | fixed | `TestUploadsToASlowSiteGetNo429ForTheLink` | [file-query-spins-at-its-deadline](bugs/file-query-spins-at-its-deadline.md) |
 | MV1 | fixed | `TestSharedAddressIsInsertedOnceAndDeletedOncePerPendingParty`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | MV2 | fixed | `TestSeedingStartAtVersion4HasTheEffectsHashOfRelease02`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | RC1 | fixed | `TestBackupHasChangesBetweenScansOfBothSites` | [A backup lacked signatures](independent-check-of-release-0.3.md#findings) |
@@ -218,14 +294,12 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | Z18 | fixed | `TestDiskWithoutFreeInodesCountsAsFull` | [no-free-inodes](bugs/no-free-inodes.md) |
 | Z16, Z17 | fixed | `TestRenewalOfSuppliedAPICertificate`, `TestRenewedCertificatesOutliveTheFirstAuthority` | [scopes-and-expiry](scopes-and-expiry.md) |
 | RL1 | fixed | `TestNodeThatReplacesTheFailedMapLeaderRemovesItWithinTheGracePeriod` | [reference-audit](reference-audit.md#the-replacement-of-the-site-maps-leader) |
-| Z19 | fixed | `TestWaitForAFirstBootstrapNamesAReadOnlyMarker` | [read-only-first-start](bugs/read-only-first-start.md) |
 | Z20 | fixed | `TestLongFeedCursorPassesAProxyThatLimitsTheRequestLine`, `TestFeedTakesItsParametersFromAForm` | [feed-cursors](feed-cursors.md#cursors-longer-than-a-request-line-z20) |
 | Z21 | fixed | `TestCommandsUseHTTPProxy`, `TestReleaseArchiveRunsTheDemo`, `TestRepositoryHasNoDeadLink` | [manual](manual.md#links) |
 | Z23 | fixed | `TestCPUTimesUnderAQuotaCoverOnlyTheProcess` | [library-assumptions](bugs/library-assumptions.md); two of its five uses are kept on purpose |
 | Z22 | fixed | `TestHTTP2PauseBetweenWritesIsNoWriteTimeout` | The write deadline of an HTTP/2 stream also ran between writes; each write now clears it |
 | VT1 | fixed | `TestNoSiteCommitsStepWhileItsFileIsHeldBack` | [failed-segment-counts-as-progress](bugs/failed-segment-counts-as-progress.md) |
 | VT2 | fixed | `TestSiteRecoversIfLastMachineBootsDuringColdStart`, `TestSummaryOfALargeGroup` | [stale-answer-repeats-cold-start](bugs/stale-answer-repeats-cold-start.md) |
-| K15 | assumption | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestSignatureVerifiesTheFilesAtBothSites` | [damaged-file-answers](bugs/damaged-file-answers.md) |
 | K45b | fixed | `TestRestoredDisksDoNotReviveAPurgedFile`, `TestRecentUploadOnARestoredDiskIsNotRuledOut` | [restore-watermark](restore-watermark.md) |
 | K45 | fixed | `TestPurgedFileStaysUnknownAfterTheDeletingNodesLoseTheirFiles`, `TestRevivedFileCountsAsDeletedIfADeletingNodeHasLostItsDisk`, `TestNodeThatMissedADeleteDoesNotServeTheFile` | [missed-delete](bugs/missed-delete.md), [copy-origins](copy-origins.md) |
 | RD2 | fixed | `TestDoubtOfRestoredMachinesOutlastsLaterFaults` | [review-of-doubt](review-of-doubt.md) |
@@ -233,11 +307,9 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | RD4 | fixed | `TestFileOfAForgottenStepIsUnavailableUntilRecovery` | [review-of-doubt](review-of-doubt.md) |
 | RD5 | fixed | `TestStrictRepeatOfAForgottenCreateWaitsForRecovery` | [review-of-doubt](review-of-doubt.md) |
 | RD6 | fixed | `TestRestoredSiteWithAGrantAndNoHomesDoubtsUnknownEnvelopes` | [review-of-doubt](review-of-doubt.md) |
-| RD1 | assumption | `TestSiteWithEvidenceOfItsRestoreRefusesUnknownKeys`, `TestMarkedRepeatOfAForgottenCreateWaitsForRecovery`, `TestNextEpochRepeatsNoKeyOfTheStoredEpochOrItsSuccessors` | Fixed wherever there is evidence: [forgotten-creates](forgotten-creates.md) |
 | RD7 | fixed | `TestRestoredSiteWithoutAWitnessGrantDoubtsUnknownEnvelopes` | [forgotten-creates](forgotten-creates.md) |
 | RD9 | fixed | `TestInvariantsHold` | [power-cuts](power-cuts.md#a-power-cut-during-a-return-z13) |
 | RD8 | fixed | `TestGroupThatIsRestoredTwiceDoesNotRetireUnaided` | [forgotten-creates](forgotten-creates.md) |
-| LE2 | assumption | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime`, `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps` | [time-after-suspension](bugs/time-after-suspension.md) |
 | DM2 | fixed | `TestBallotOnAnOldMapRevivesNoCanceledDecommission`, `TestRestoreRevivesNoCanceledDecommission`, `TestMapThatMayBeAnOldCopyGivesUpNoFiles`, `TestColdStartOnAnOldMapRevivesNoCanceledDecommission` | [restore-revives-decommission](bugs/restore-revives-decommission.md), [reference-audit](reference-audit.md) |
 | DF1 | fixed | `TestRebuildOwesEachFileOnceAndComparesNoFiles`, `TestComparisonFetchesButOwesNoFileDuringAStalledCatchUp` | [owed-file-counts-twice](bugs/owed-file-counts-twice.md), [site-rebuild](site-rebuild.md) |
 | TE2 | fixed | `TestRevivedFileCountsAsDeletedAfterAMoveToTwoNewReplicas`, `TestRevivedFileCountsAsDeletedUntilItIsUploadedAgain` | [move-drops-tombstones](bugs/move-drops-tombstones.md), [copy-origins](copy-origins.md) |
@@ -249,18 +321,9 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | IC5 | fixed | `TestEmptyListsWithAHighLimitAreNoFlood` | [tenant-floods](tenant-floods.md#corrections) |
 | EE7 | fixed | `TestRetirementCoversKeysThatAnEarlierReleaseReplaced`, `TestRetirementCoversEarlierKeysInAnyOrder` | [retired-key-returns](bugs/retired-key-returns.md) |
 | OU3 | fixed | `TestMigrationKeepsAllDataOfTheFirstRelease` | [upgrade-after-going-back](bugs/upgrade-after-going-back.md) |
-| AV3 | assumption | `TestCreateWhoseClientLeftDuringAPauseIsNotApplied`, `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut`, `TestResumedSiteAbandonsAppendedCreateAndAcceptsNewKeys`, `TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes`, `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
 | TM2 | fixed | `TestLossReportRestoresNoConflictingStepOfAnIntactGroup`, `TestLossIsLimitedToDeclaredPeerOnlyWithoutOtherLoss`, `TestLossReportRestoresNoUncommittedPurgeOfAnIntactGroup` | [declaration-restores-own-tail](bugs/declaration-restores-own-tail.md) |
-| TR2 | assumption | `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites` | [close-alert-hides-request-age](bugs/close-alert-hides-request-age.md) |
 | TS3 | fixed | `TestMigrationOfAnUnfinishedUpgradeKeepsAllData` | [safe-to-stop-blocks-the-upgrade](bugs/safe-to-stop-blocks-the-upgrade.md) |
 | TX1 | fixed | `TestDecommissionFinishesAfterANewNodeWasKilledAtItsRegistration` | [new-node-killed-at-registration](bugs/new-node-killed-at-registration.md), [reference-audit](reference-audit.md) |
-| U3 | fixed | `TestRecoveryOfRestoredMachinesStopsAtLateEvidence`, `TestRecoveryNeedsConfirmationUnlessACopyHasAllSteps`, `TestStrayHolderIsKnownToANodeThatStartsAfterItsFailure`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md), [stray-file-404](bugs/stray-file-404.md), [damaged-replica-merged-last](bugs/damaged-replica-merged-last.md), [restore-without-evidence](bugs/restore-without-evidence.md), [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
-| FN1 | assumption | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate` | [withdrawn-create-after-site-loss](bugs/withdrawn-create-after-site-loss.md) |
-| EE5 | not fixable | `TestLinkThatDropsMostPacketsGivesNoVerdict` | [lossy-link-gives-verdict](bugs/lossy-link-gives-verdict.md) |
-| TN3 | assumption | `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
-| U5 | not reproducible | `TestReportNamesSlowRequestsThatNoFaultExplains`, `TestSlowRequestHasItsConnectDurationAndAnswerID` | [shortfalls-of-unreleased-work](bugs/shortfalls-of-unreleased-work.md) |
-| CI5 | not reproducible | `TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration` | [declaration-hang-after-empty-start](bugs/declaration-hang-after-empty-start.md) |
-| EE6 | not reproducible |  | [reboot-after-graceful-stop](bugs/reboot-after-graceful-stop.md) |
 | TC2 | fixed | `TestUnansweredCreateIsRepeatedWhileTakeoverIsBehindBacklog`, `TestAbandonedCreateIsRepeatedAtEitherSiteDuringCatchUp`, `TestDestroyedSiteRevivesNoAbandonedCreateThatItHasReplaced` | [repeat-waits-for-catch-up](bugs/repeat-waits-for-catch-up.md) |
 | HT5 | fixed | `TestBulkKeyAcceptsNoSecondBodyAfterATakeover`, `TestBulkSendCannotOmitAFirstRowThatBothSitesLack`, `TestIsolatedSiteCannotOmitAMissingFirstRow`, `TestBulkSendWithoutItsFirstRowWaitsAfterATakeover` | [bulk-key-without-first-row](bugs/bulk-key-without-first-row.md) |
 | TF3 | fixed | `TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md) |
@@ -614,7 +677,6 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | TU1 | fixed | None: its code is [deleted](minimum-version.md) | [old-nodes-end-the-admission-wait](bugs/old-nodes-end-the-admission-wait.md) |
 | CI24 | fixed | `TestLegalHistoriesHaveNoViolation`, `TestEachCheckFindsItsPlantedBugs` | [checker-ignores-lost-expiry](bugs/checker-ignores-lost-expiry.md) |
 | CI25 | fixed | `TestTransferTargetWithAnotherStateNeverServes`, `TestLeaderAcknowledgesNothingAfterTimeoutNow`, `TestDetachedLeaderAnswersOnlyFromAConfirmedState`, `TestDivergedLeaderThatIsCutOffConfirmsNothing`, `TestCandidateThatDiffersFromAConfirmedStateNeverServes`, `TestProgramWithAnotherRuleLosesNoSingleSiteStep` | [divergence-at-a-transfer](bugs/divergence-at-a-transfer.md) |
-| CI25b | fixed | `TestReplicaThatLacksAnAcknowledgedTwoSiteStepStops`, `TestUnpredictedOutcomeIsConfirmedBeforeTheNextShipment`, `TestCandidateThatDetectsItsDivergenceNeverServes` | [divergence-at-a-transfer](bugs/divergence-at-a-transfer.md#ci25b-predictions) |
 | CI26 | fixed | `TestUpgradeSeparatesReplicasThatShareAHost` | [test-nodes-die-with-their-thread](bugs/test-nodes-die-with-their-thread.md) |
 | TW1 | fixed | `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
 | TY2 | fixed | `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
