@@ -4,7 +4,7 @@ Independent testers, all models, first tried to break release 0.3. Each bug has 
 
 ## Fixes cause bugs
 
-A new tester read each group of fixes and ran it against release 0.3. About two thirds of those testers' finds were caused by a fix, and three of them lost data (HB1, HB2, HL1).
+A new tester read each group of fixes and ran it against release 0.3. Of their first 27 finds, 21 were caused by a fix, and three of them lost data (HB1, HB2, HL1).
 They had two shapes:
 
 - An error was dropped because "it was reported earlier", or doubt was turned into acceptance, and a second fault reached that path (HB1, HB2, HQ1, HQ3, HF3).
