@@ -266,6 +266,8 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | HM4 | fixed | `TestOpenEnvelopeWithAnAcceptedLossCanBeVoidedAndPurged` | [lost-file-blocks-void](bugs/lost-file-blocks-void.md) |
 | HM5 | fixed | `TestFullNodeThatIsNotDegradedLeadsNoShard`, `TestSiteWithThreeFullNodesOfFiveServesEveryShard`, `TestFullSiteThatCannotFenceItselfIsLedByItsNodeWithMostSpace`, `TestShardWithoutALeaderThatHasSpaceLacksSpace` | [full-leader-blocks-both-sites](bugs/full-leader-blocks-both-sites.md) |
 | HM6 | fixed | `TestNodeWithALostRouteGetsNoReplica`, `TestDecommissionMustLeaveHalfOfTheNodesWithRoutes` | [replicas-move-to-nodes-without-route](bugs/replicas-move-to-nodes-without-route.md) |
+| HN1 | fixed | `TestEvictionUsesANodeWithALostRouteRatherThanStallOrShareARack` | [lost-route-breaks-the-rack-spread](bugs/lost-route-breaks-the-rack-spread.md) |
+| HN2 | fixed | `TestEvictionUsesANodeWithALostRouteRatherThanStallOrShareARack` | [decommission-waits-for-a-lost-route](bugs/decommission-waits-for-a-lost-route.md) |
 | HQ1 | fixed | `TestQuotaHoldsWhileAShardHasNoLeader` | [quota-lapses-without-a-leader](bugs/quota-lapses-without-a-leader.md) |
 | HQ2 | fixed | `TestTenantWithAQuotaTakesAHoldWithoutHalfOfASite` | [hold-needs-the-quota-notice](bugs/hold-needs-the-quota-notice.md) |
 | HQ3 | fixed | `TestUnknownEnvelopeOfAnAbsentSiteDoesNotLiftTheAllowance` | [unknown-envelope-lifts-the-allowance](bugs/unknown-envelope-lifts-the-allowance.md) |
@@ -273,6 +275,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | HR2 | fixed | `TestRunningNodesOfRelease03AreNoMissingDisks`, `TestAddedNodeIsNoLostDisk` | [old-nodes-counted-as-lost-disks](bugs/old-nodes-counted-as-lost-disks.md) |
 | HR3 | fixed | `TestAddedNodeIsNoLostDisk` | [old-nodes-counted-as-lost-disks](bugs/old-nodes-counted-as-lost-disks.md) |
 | NI4 | fixed | `TestUploadsToASlowSiteGetNo429ForTheLink` | [file-query-spins-at-its-deadline](bugs/file-query-spins-at-its-deadline.md) |
+| NI5 | fixed | `TestPopularFileIsRarelyTransferredInsideTheSite` | [popular-file-test-collides](bugs/popular-file-test-collides.md) |
 | MV1 | fixed | `TestSharedAddressIsInsertedOnceAndDeletedOncePerPendingParty`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | MV2 | fixed | `TestSeedingStartAtVersion4HasTheEffectsHashOfRelease02`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | RC1 | fixed | `TestBackupHasChangesBetweenScansOfBothSites` | [A backup lacked signatures](independent-check-of-release-0.3.md#findings) |

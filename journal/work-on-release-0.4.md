@@ -20,8 +20,19 @@ In HL1 to HL3 the fix's own test asserted the new bug, and the history checker h
 | After a power loss they pass `--confirm-newest-disks` | The tests of lone and restored sites |
 | Three stages wait for both sites to list instead of `in_sync` | `TestDoubtOfRestoredMachinesOutlastsLaterFaults` |
 | They allow the [freshness round](freshness-rounds.md) | `TestRequestsWaitForFewLocalHopsInSeries`, `TestDownloadsTakeAtMostOneRoundTripInsideTheSite`; `TestMergeRestoresAcknowledgedStepsFromAnUncommittedTail` slows disks instead of messages |
+| Its setup could collide with its measurement | `TestPopularFileIsRarelyTransferredInsideTheSite` |
 | They asserted the bug | `TestReleasedHoldsAreBounded` (deleted), `TestGroupShrinksOnlyIfADecommissionLeavesTooFewNodes`, `TestRenewedUploadCountsAgainstTheQuota`, `TestHeldShardRefusesSessionReads`, `TestUnequalArchivesCauseNoCycleOfFetchingAndEvicting` |
 | An intact object that was put back fails only `verify`; the restore must equal the source | `TestEveryDeletedSwappedOrRolledBackObjectIsDetected` |
+
+## Cost
+
+`serafin bench --rate 3000 --duration 12s` on a local cluster of 2 x 3 nodes, on an otherwise idle machine with 32 cores. Three runs of each commit alternated.
+
+| | `d58896e5` | `1299c845` |
+| --- | --- | --- |
+| Stage `admission` of a signature, which now has the freshness round: p50; p99 | 0.0 ms; 0.0 ms | 1.4 to 1.5 ms; 4.1 to 4.7 ms |
+| Stage `confirmation`, p50 | 34.6 to 35.1 ms | 35.1 to 35.6 ms |
+| CPU of the whole run, with the generator | 191 to 196 s | 210 to 213 s |
 
 ## Suspected
 

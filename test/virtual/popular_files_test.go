@@ -33,6 +33,7 @@ func TestPopularFileIsRarelyTransferredInsideTheSite(t *testing.T) {
 		for range 64 {
 			downloadNewFile(1) // A node exports the metric from its first message on.
 		}
+		time.Sleep(5 * time.Second) // Until they expire, those files hold slots of the download counter, and the next may hash to one.
 		earlierCount := countReadMessages()
 		downloadNewFile(downloadCount)
 		// Without the cache, each download at the node that is no replica takes two messages.

@@ -98,7 +98,7 @@ func (r *MapRecord) checkRoutesRemain(node ids.NodeID, lostRouteNodes []ids.Node
 		"nodes %v have no route to a site or to the witness, and would be the majority without node %s; restore their routes first", lostRouteNodes, node)
 }
 
-// listUnusableNodes returns the nodes that are up, but get no replica: those with a lost route, and those that have not
+// listUnusableNodes returns the nodes that are up, but get a replica only if an eviction needs them: those with a lost route, and those that have not
 // reported their routes, as a new node cannot before its admission. It is empty if the others are too few to hold a group.
 func (input repairInput) listUnusableNodes() []ids.NodeID {
 	nodes := slices.DeleteFunc(slices.Clone(input.reports.askedNodes), func(node ids.NodeID) bool {

@@ -1,6 +1,7 @@
 package sitemap
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,23 @@ func TestDecommissionMustLeaveHalfOfTheNodesWithRoutes(t *testing.T) {
 	require.NoError(t, input.current.checkRoutesRemain(input.upNodes[5], input.lostRouteNodes))
 	input = newRouteInput(6, 2)
 	require.NoError(t, input.current.checkRoutesRemain(input.upNodes[0], input.lostRouteNodes))
+}
+
+func TestEvictionUsesANodeWithALostRouteRatherThanStallOrShareARack(t *testing.T) {
+	for name, hosts := range map[string][]int{"no other successor": {1, 2, 3, 5}, "the last node of a rack": {1, 2, 3, 4, 5, 6}} {
+		record := newHostedMap(hosts, map[int]string{1: "r1", 2: "r2", 3: "r3", 4: "r1", 5: "r3", 6: "r2"})
+		input := newRouteInput(len(hosts), 0)
+		input.current, input.lostRouteNodes = record, []ids.NodeID{ids.NodeID(slices.Index(hosts, 5) + 1)}
+		require.NoError(t, record.startDecommission(3, false), name)
+		for range 10 {
+			changeRaftGroups(record, input.getSite(), input.upNodes, true)
+			for _, group := range record.iterateGroups() {
+				group.State, group.Departing = GroupState_GROUP_STATE_STABLE, nil
+			}
+		}
+		for _, group := range record.iterateGroups() {
+			require.NotContains(t, group.getTargetNodes(), ids.NodeID(3), name)
+			require.False(t, record.getTopology().HasHalfInOneRack(group.getTargetNodes()), name)
+		}
+	}
 }

@@ -12,6 +12,8 @@ type Site struct {
 	Topology Topology
 	// Candidates can receive replicas. They are in ascending order.
 	Candidates []ids.NodeID
+	// Unrouted nodes run, but lack a route. They receive only an evicted replica that no candidate can take with as good a spread.
+	Unrouted []ids.NodeID
 	// Failed nodes have been down for too long, and Leaving nodes are being decommissioned. Both are
 	// evicted: they must give up their replicas. No node is in two lists.
 	Failed, Leaving []ids.NodeID
@@ -113,6 +115,21 @@ func (p *planner) compareSpread(group, index int, node ids.NodeID) int {
 
 // chooseSuccessor returns the best node for the replica at index of group, or 0.
 func (p *planner) chooseSuccessor(group, index int) ids.NodeID {
+	successor := p.chooseSuccessorAt(p.site, group, index)
+	if len(p.site.Unrouted) == 0 || !p.site.IsEvicted(p.groups[group][index]) {
+		return successor
+	}
+	site, others := p.site, p.getOtherReplicas(group, index)
+	site.Candidates = site.Unrouted
+	unrouted := p.chooseSuccessorAt(site, group, index)
+	if successor == 0 || unrouted != 0 && compareOverlaps(site.Topology.getOverlap(unrouted, others), site.Topology.getOverlap(successor, others)) < 0 {
+		return unrouted
+	}
+	return successor
+}
+
+// chooseSuccessorAt considers only the candidates of site.
+func (p *planner) chooseSuccessorAt(site Site, group, index int) ids.NodeID {
 	topology, current, others := p.site.Topology, p.groups[group][index], p.getOtherReplicas(group, index)
 	// A host with a majority could acknowledge a write alone, which is worse than a replica that stays down.
 	maxOthersOnHost := max(topology.getOverlap(current, others).sameHostCount, len(p.groups[group])/2-1)
@@ -126,15 +143,15 @@ func (p *planner) chooseSuccessor(group, index int) ids.NodeID {
 		})
 		return ChooseAdditionalNode(topology, others, candidates, p.replicaCounts)
 	}
-	successor := chooseAmong(p.site.ListCandidatesWithSpace())
+	successor := chooseAmong(site.ListCandidatesWithSpace())
 	switch {
 	case successor == 0 && p.site.IsEvicted(current):
-		return chooseAmong(slices.Clone(p.site.Candidates))
+		return chooseAmong(slices.Clone(site.Candidates))
 	case successor == 0 || slices.Contains(p.site.Failed, current) || !p.isExposedByMove(group, successor):
 		// A failed voter is removed before its successor votes.
 		return successor
 	}
-	alternative := chooseAmong(slices.DeleteFunc(p.site.ListCandidatesWithSpace(), func(node ids.NodeID) bool { return p.isExposedByMove(group, node) }))
+	alternative := chooseAmong(slices.DeleteFunc(site.ListCandidatesWithSpace(), func(node ids.NodeID) bool { return p.isExposedByMove(group, node) }))
 	if alternative != 0 && compareOverlaps(topology.getOverlap(alternative, others), topology.getOverlap(successor, others)) <= 0 {
 		return alternative
 	}
