@@ -29,7 +29,8 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, filesByVersion it
 		return nil
 	}
 	versions.replacedBy, versions.replacedUnderName = map[ids.Hash]replacement{}, map[ids.Hash]map[string]replacement{}
-	versions.contentsByName, versions.isNameGuarded = map[string][]attachedContent{}, map[string]bool{}
+	versions.contentsByName, versions.isNameGuarded = map[string][]ids.Hash{}, map[string]bool{}
+	versions.documentNames, versions.isInitialName = map[ids.Hash][]string{}, map[string]bool{}
 	for stepVersion, stepFiles := range filesByVersion {
 		versions.applyFiles(stepFiles, stepVersion)
 	}
@@ -62,12 +63,6 @@ func (r replacement) String() string {
 	return fmt.Sprintf("step %d has already replaced by %q with sha256 %x", r.stepVersion, r.successor.Name, r.successor.Sha256)
 }
 
-type attachedContent struct {
-	hash ids.Hash
-	// isReattached means that an earlier step had added the content.
-	isReattached bool
-}
-
 // fileVersions is the fold of an envelope's files. It is no part of State, so that only envelopes with a precondition pay for it.
 type fileVersions struct {
 	tracksReattachedFiles bool
@@ -75,7 +70,12 @@ type fileVersions struct {
 	// replacedUnderName applies only to files with that name, because the content is also a version of another document.
 	replacedUnderName map[ids.Hash]map[string]replacement
 	// contentsByName lists the contents that the next new file of each name replaces.
-	contentsByName map[string][]attachedContent
+	contentsByName map[string][]ids.Hash
+	// documentNames lists the names under which each content last became current, or was attached again as an initial name,
+	// until a new file of that name follows. Its other names are copies.
+	documentNames map[ids.Hash][]string
+	// isInitialName is true for the names of the envelope's first step.
+	isInitialName map[string]bool
 	// isNameGuarded is true once a file of that name has replaced another by its precondition.
 	isNameGuarded map[string]bool
 }
@@ -94,10 +94,11 @@ func (v fileVersions) applyFiles(files []*File, stepVersion uint32) {
 			continue
 		case file.Name != "":
 			for _, earlier := range v.contentsByName[file.Name] {
-				if earlier.isReattached {
-					v.markReplacedUnderName(earlier.hash, replacement{stepVersion, file})
+				v.documentNames[earlier] = slices.DeleteFunc(v.documentNames[earlier], func(name string) bool { return name == file.Name })
+				if v.tracksReattachedFiles && len(v.documentNames[earlier]) > 0 {
+					v.markReplacedUnderName(earlier, replacement{stepVersion, file})
 				} else {
-					v.markReplaced(earlier.hash, replacement{stepVersion, file})
+					v.markReplaced(earlier, replacement{stepVersion, file})
 				}
 			}
 			if !v.tracksReattachedFiles {
@@ -108,12 +109,36 @@ func (v fileVersions) applyFiles(files []*File, stepVersion uint32) {
 	}
 	for _, file := range added {
 		hash := toHash(file.Sha256)
-		v.replacedBy[hash], v.contentsByName[file.Name] = replacement{}, append(v.contentsByName[file.Name], attachedContent{hash: hash})
+		v.replacedBy[hash], v.contentsByName[file.Name] = replacement{}, append(v.contentsByName[file.Name], hash)
 		delete(v.replacedUnderName, hash)
+		delete(v.documentNames, hash)
+		if stepVersion == 1 {
+			v.isInitialName[file.Name] = true
+		}
 	}
 	if v.tracksReattachedFiles {
+		v.recordDocumentNames(added)
 		for _, file := range reattached {
-			v.contentsByName[file.Name] = append(v.contentsByName[file.Name], attachedContent{hash: toHash(file.Sha256), isReattached: true})
+			hash := toHash(file.Sha256)
+			v.contentsByName[file.Name] = append(v.contentsByName[file.Name], hash)
+			if v.isInitialName[file.Name] && !slices.Contains(v.documentNames[hash], file.Name) {
+				v.documentNames[hash] = append(v.documentNames[hash], file.Name)
+			}
+		}
+	}
+}
+
+// recordDocumentNames takes the files that one step has made current. A file without Replaces is a copy if another has its content and Replaces.
+func (v fileVersions) recordDocumentNames(added []*File) {
+	isSuccessor := map[ids.Hash]bool{}
+	for _, file := range added {
+		if file.changesVersion() {
+			isSuccessor[toHash(file.Sha256)] = true
+		}
+	}
+	for _, file := range added {
+		if hash := toHash(file.Sha256); file.changesVersion() || !isSuccessor[hash] {
+			v.documentNames[hash] = append(v.documentNames[hash], file.Name)
 		}
 	}
 }
@@ -144,7 +169,7 @@ func (v fileVersions) checkLastFiles(files []*File) *problem.Error {
 	isChecked := map[string]bool{"": true}
 	for index, file := range slices.Backward(files) {
 		replaced := v.getReplacement(toHash(file.Sha256), file.Name)
-		isCurrent := func(content attachedContent) bool { return v.getReplacement(content.hash, file.Name).successor == nil }
+		isCurrent := func(hash ids.Hash) bool { return v.getReplacement(hash, file.Name).successor == nil }
 		if !isChecked[file.Name] && v.isNameGuarded[file.Name] && replaced.successor != nil && slices.ContainsFunc(v.contentsByName[file.Name], isCurrent) {
 			return problem.Errorf(problem.VersionConflict, "files[%d] would become the newest version of %q, but %s; attach it under another name", index, file.Name, replaced)
 		}

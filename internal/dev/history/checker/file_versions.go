@@ -13,8 +13,10 @@ type fileVersions struct {
 	isCurrent map[client.Hash]bool
 	// isReplacedUnderFirstName marks the contents that only a file with another name could still replace.
 	isReplacedUnderFirstName map[client.Hash]bool
-	// addedByName has the contents that were new or restored under each name.
-	addedByName map[int][]client.Hash
+	// documentNames has the names under which each content was last new or restored, or attached again as an initial name, and which have had no new file since.
+	documentNames map[client.Hash]map[int]bool
+	// initialNameCount is the number of files in the first step.
+	initialNameCount int
 	// firstFiles has the content of each step's first file.
 	firstFiles []client.Hash
 	// isFirstNameGuarded is set once a first file has replaced another by its precondition.
@@ -22,16 +24,20 @@ type fileVersions struct {
 }
 
 func (v *fileVersions) addStep(hashes []client.Hash, replaced client.Hash) {
-	var addedNames []int
+	var addedNames, reattachedNames []int
+	var successor client.Hash
 	for name, hash := range hashes {
 		switch _, isKnown := v.isCurrent[hash]; {
 		case name == 0 && replaced != client.Hash{} && hash != replaced:
-			v.isCurrent[replaced], v.isFirstNameGuarded = false, true
+			v.isCurrent[replaced], v.isFirstNameGuarded, successor = false, true, hash
 		case isKnown:
+			reattachedNames = append(reattachedNames, name)
 			continue
 		default:
-			for _, earlier := range v.addedByName[name] {
-				v.isCurrent[earlier] = false
+			for earlier, names := range v.documentNames {
+				if delete(names, name); len(names) == 0 {
+					v.isCurrent[earlier] = false
+				}
 			}
 			if name == 0 {
 				for _, earlier := range v.firstFiles {
@@ -43,7 +49,17 @@ func (v *fileVersions) addStep(hashes []client.Hash, replaced client.Hash) {
 	}
 	for _, name := range addedNames {
 		hash := hashes[name]
-		v.isCurrent[hash], v.isReplacedUnderFirstName[hash], v.addedByName[name] = true, false, append(v.addedByName[name], hash)
+		v.isCurrent[hash], v.isReplacedUnderFirstName[hash], v.documentNames[hash] = true, false, map[int]bool{}
+	}
+	for _, name := range addedNames {
+		if hash := hashes[name]; name == 0 || hash != successor {
+			v.documentNames[hash][name] = true
+		}
+	}
+	for _, name := range reattachedNames {
+		if name < v.initialNameCount && v.isCurrent[hashes[name]] {
+			v.documentNames[hashes[name]][name] = true
+		}
 	}
 	v.firstFiles = append(v.firstFiles, hashes[:min(len(hashes), 1)]...)
 }
@@ -57,8 +73,11 @@ func (s state) allowsReplacement(request *history.Request) bool {
 	if len(request.Files) == 0 {
 		return true
 	}
-	versions := &fileVersions{isCurrent: map[client.Hash]bool{}, isReplacedUnderFirstName: map[client.Hash]bool{}, addedByName: map[int][]client.Hash{}}
-	for _, step := range s.steps {
+	versions := &fileVersions{isCurrent: map[client.Hash]bool{}, isReplacedUnderFirstName: map[client.Hash]bool{}, documentNames: map[client.Hash]map[int]bool{}}
+	for index, step := range s.steps {
+		if index == 0 {
+			versions.initialNameCount = len(step.FileHashes)
+		}
 		versions.addStep(step.FileHashes, step.Replaces)
 	}
 	if request.Replaces != (client.Hash{}) && !versions.isCurrentUnderFirstName(request.Replaces) {

@@ -1,0 +1,45 @@
+package envelope
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/problem"
+)
+
+func TestNewShownCopyDoesNotReplaceTheSignedVersion(t *testing.T) {
+	shown, signed := newFileVersion("shown", 3, 0), newFileVersion("lease", 3, 1)
+	for name, steps := range map[string][][]*File{
+		"view before the signature": {{shown}, {signed}},
+		"view, then no replaces":    {{shown}, {newFileVersion("lease", 3, 0)}},
+		"interleaved view":          {{shown}, {newFileVersion("shown", 5, 0)}, {signed}},
+		"same step, copy last":      {{signed, shown}},
+		"same step, copy first":     {{shown, signed}},
+		"same step, no replaces":    {{shown, newFileVersion("lease", 3, 0)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := newLeaseEnvelope(t, append(steps, []*File{newFileVersion("shown", 4, 0)})...)
+			checkSignature := func(fileName string) *problem.Error {
+				request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion(fileName, 9, 3)}}
+				return e.CheckReplacedFiles(request, NewLimits(clusterversion.CorrectedRules), e.iterateFiles)
+			}
+			require.Nil(t, checkSignature("lease"))
+			require.ErrorContains(t, checkSignature("shown"), `already replaced by "shown" with sha256 0404`)
+			require.Equal(t, name == "interleaved view", slices.Contains(listCurrentFiles(t, e, clusterversion.ExtendedRules), 3), "the result of version 5 must not change")
+
+			e.appendStep(t, &Request{Type: typeView, PartyId: "p1", Files: []*File{newFileVersion("lease", 6, 0)}})
+			for _, fileName := range []string{"lease", "renamed"} {
+				require.ErrorContains(t, checkSignature(fileName), `already replaced by "lease" with sha256 0606`)
+			}
+		})
+	}
+}
+
+func TestShownCopyDoesNotKeepAReplacedVersionCurrent(t *testing.T) {
+	e := newLeaseEnvelope(t, []*File{newFileVersion("shown", 3, 0), newFileVersion("lease", 3, 1)}, []*File{newFileVersion("lease", 4, 0)})
+	request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion("renamed", 9, 3)}}
+	require.ErrorContains(t, e.CheckReplacedFiles(request, NewLimits(clusterversion.CorrectedRules), e.iterateFiles), `already replaced by "lease"`)
+}
