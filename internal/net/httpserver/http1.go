@@ -22,6 +22,9 @@ const readBufferSize = 8 << 10
 // maxEmptyLineBytes bounds the line breaks that an idle connection discards.
 const maxEmptyLineBytes = 16
 
+// refusalStatuses can answer a valid request before its body is read: for a quota, a purged envelope, and an overload.
+var refusalStatuses = []int{http.StatusForbidden, http.StatusGone, http.StatusTooManyRequests}
+
 // The states of a connection. Shutdown closes only an idle one.
 const (
 	stateIdle = iota
@@ -42,7 +45,7 @@ type connection struct {
 	isAfterShutdown bool
 	// mustClose makes the current request the last.
 	mustClose bool
-	// isRefused is true if the latest response has status 429.
+	// isRefused is true if the latest response has one of refusalStatuses.
 	isRefused bool
 	// watchFinished is not nil while WatchDisconnect reads.
 	watchFinished chan struct{}
@@ -130,7 +133,7 @@ func (c *connection) waitForClose() {
 }
 
 // limitDiscarding lets a refused client take as long as an admitted one. Many clients read only after they have
-// sent the whole body, and would miss Retry-After.
+// sent the whole body, and would miss Retry-After, or take a permanent refusal for a retryable transport error.
 func (c *connection) limitDiscarding() {
 	if c.isRefused {
 		c.socket.limitEachRead(c.server.options.BodyTimeout)

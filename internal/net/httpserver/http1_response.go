@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -54,7 +55,7 @@ func (c *connection) WriteHeader(status int, contentLength int64) {
 	output = append(append(append(output, ' '), http.StatusText(status)...), lineEnd...)
 	output = append(append(output, c.server.date.getLine()...), r.headerLines...)
 
-	r.isBodyless, c.isRefused = c.request.Method == http.MethodHead, status == http.StatusTooManyRequests
+	r.isBodyless, c.isRefused = c.request.Method == http.MethodHead, slices.Contains(refusalStatuses, status)
 	switch {
 	case status == http.StatusNoContent || status == http.StatusNotModified:
 		r.isBodyless = true
