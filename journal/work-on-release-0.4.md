@@ -4,7 +4,7 @@ Independent testers, all models, first tried to break release 0.3. Each bug has 
 
 ## Fixes cause bugs
 
-A new tester read each group of fixes and ran it against release 0.3. Of their first 27 finds, 21 were caused by a fix, and three of them lost data (HB1, HB2, HL1).
+A new tester read each group of fixes and ran it against release 0.3. Of their 32 finds, 25 were caused by a fix, and three of them lost data (HB1, HB2, HL1).
 They had two shapes:
 
 - An error was dropped because "it was reported earlier", or doubt was turned into acceptance, and a second fault reached that path (HB1, HB2, HQ1, HQ3, HF3).
@@ -61,6 +61,8 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 - Run: with exactly half of a site down and the other site lost, the site passes `/readyz` and serves nothing, with no finding. Release 0.3 serves nothing either.
 - Run: after a disk of a lost history returns, one shard stayed `under_replicated` for over 60 s, in 5 of 7 runs, and in 1 of 4 on release 0.3.
 - Run once, under load: an erasure pass with an archive took 6.3 s, against 0.7 s in release 0.3.
+- `site fence` does not check the other site's shard quorums, and `site drain` ignores its shards in doubt. The re-creation and the growth of a group still ignore nodes with a lost route, as in HN1.
+- While any node is full, a restore waits without a timeout for an unrelated outage. If the second upload of GC13's fix fails in a cut, the command does not send the file again.
 - A bulk void stores its metadata on each row, without the bulk send's limit. A forwarded batch has no limit in bytes.
 - At a load average above 500 on 32 cores, with stalled disks, about a dozen process tests timed out. Two ended with needless forks, probably U4.
 

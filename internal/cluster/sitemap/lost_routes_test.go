@@ -60,3 +60,13 @@ func TestEvictionUsesANodeWithALostRouteRatherThanStallOrShareARack(t *testing.T
 		}
 	}
 }
+
+func TestFailedNodeIsReplacedOnItsHostWithALostRoute(t *testing.T) {
+	input := newRouteInput(6, 0)
+	input.current, input.lostRouteNodes, input.expiredNodes = newHostedMap([]int{1, 1, 2, 2, 3, 3}, nil), []ids.NodeID{6}, []ids.NodeID{5}
+	input.upNodes = []ids.NodeID{1, 2, 3, 4, 6}
+	input.reports.askedNodes = input.upNodes
+	require.Positive(t, input.current.countShardReplicas()[5])
+	changeRaftGroups(input.current, input.getSite(), input.upNodes, true)
+	require.Zero(t, input.current.countShardReplicas()[5])
+}
