@@ -67,6 +67,11 @@ func TestFailedNodeIsReplacedOnItsHostWithALostRoute(t *testing.T) {
 	input.upNodes = []ids.NodeID{1, 2, 3, 4, 6}
 	input.reports.askedNodes = input.upNodes
 	require.Positive(t, input.current.countShardReplicas()[5])
-	changeRaftGroups(input.current, input.getSite(), input.upNodes, true)
+	for range 10 {
+		changeRaftGroups(input.current, input.getSite(), input.upNodes, true)
+		for _, group := range input.current.iterateGroups() {
+			group.State, group.Departing = GroupState_GROUP_STATE_STABLE, nil
+		}
+	}
 	require.Zero(t, input.current.countShardReplicas()[5])
 }

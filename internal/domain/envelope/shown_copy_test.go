@@ -8,6 +8,7 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/test/knownbug"
 )
 
 func TestNewShownCopyDoesNotReplaceTheSignedVersion(t *testing.T) {
@@ -42,4 +43,11 @@ func TestShownCopyDoesNotKeepAReplacedVersionCurrent(t *testing.T) {
 	e := newLeaseEnvelope(t, []*File{newFileVersion("shown", 3, 0), newFileVersion("lease", 3, 1)}, []*File{newFileVersion("lease", 4, 0)})
 	request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion("renamed", 9, 3)}}
 	require.ErrorContains(t, e.CheckReplacedFiles(request, NewLimits(clusterversion.CorrectedRules), e.iterateFiles), `already replaced by "lease"`)
+}
+
+func TestShownCopyThatIsSignedWithoutReplacesAfterAnotherViewIsCurrent(t *testing.T) {
+	knownbug.ExpectFailure(t, "HP1", "the newest lease cannot be signed")
+	e := newLeaseEnvelope(t, []*File{newFileVersion("shown", 3, 0)}, []*File{newFileVersion("shown", 5, 0)}, []*File{newFileVersion("lease", 3, 0)})
+	request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion("lease", 9, 3)}}
+	require.Nil(t, e.CheckReplacedFiles(request, NewLimits(clusterversion.CorrectedRules), e.iterateFiles), "the newest lease cannot be signed")
 }
