@@ -29,6 +29,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | GE7 | open | `TestGracefulRestartInSyncWithADeadNodeKeepsListsComplete` | [graceful-restart-awaits-dead-voter](bugs/graceful-restart-awaits-dead-voter.md) |
 | GO13b | open | `TestUploadsContinueBesideAStalledFileChannel` | [uploads-fail-beside-stalled-file-channel](bugs/uploads-fail-beside-stalled-file-channel.md) |
 | HA2 | open | `TestIDOfAnotherTenantIsNeverReportedAsLost` | [foreign-id-reported-as-lost](bugs/foreign-id-reported-as-lost.md) |
+| HP1 | open | `TestNewShownCopyDoesNotReplaceTheSignedVersion`, `TestShownCopyDoesNotKeepAReplacedVersionCurrent`, `TestShownCopyThatIsSignedWithoutReplacesAfterAnotherViewIsCurrent` | [shown-copy-blocks-signed-version](bugs/shown-copy-blocks-signed-version.md) |
 | NI1 | open | `TestRecoveredStepIsDeliveredOnceInAChainOfCursors` | [recovered-step-is-delivered-twice](bugs/recovered-step-is-delivered-twice.md) |
 | NI2 | open | `TestReadDoesNotGoBackwardsAfterTheTakeoverOfARestoredSite` | [restored-site-takeover-goes-backwards](bugs/restored-site-takeover-goes-backwards.md) |
 | NI3 | open | `TestCreateInFlightBesideAnImportIsAcceptedByAnIsolatedSite` | [import-abandons-other-creates](bugs/import-abandons-other-creates.md) |
@@ -268,6 +269,8 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | HM6 | fixed | `TestNodeWithALostRouteGetsNoReplica`, `TestDecommissionMustLeaveHalfOfTheNodesWithRoutes` | [replicas-move-to-nodes-without-route](bugs/replicas-move-to-nodes-without-route.md) |
 | HN1 | fixed | `TestEvictionUsesANodeWithALostRouteRatherThanStallOrShareARack` | [lost-route-breaks-the-rack-spread](bugs/lost-route-breaks-the-rack-spread.md) |
 | HN2 | fixed | `TestEvictionUsesANodeWithALostRouteRatherThanStallOrShareARack` | [decommission-waits-for-a-lost-route](bugs/decommission-waits-for-a-lost-route.md) |
+| HN3 | fixed | `TestFailedNodeIsReplacedOnItsHostWithALostRoute` | [lost-route-blocks-a-replacement](bugs/lost-route-blocks-a-replacement.md) |
+| HP2 | fixed | `TestPermanentRefusalReachesAClientWithASlowBody` | [slow-repeat-misses-permanent-refusal](bugs/slow-repeat-misses-permanent-refusal.md) |
 | HQ1 | fixed | `TestQuotaHoldsWhileAShardHasNoLeader` | [quota-lapses-without-a-leader](bugs/quota-lapses-without-a-leader.md) |
 | HQ2 | fixed | `TestTenantWithAQuotaTakesAHoldWithoutHalfOfASite` | [hold-needs-the-quota-notice](bugs/hold-needs-the-quota-notice.md) |
 | HQ3 | fixed | `TestUnknownEnvelopeOfAnAbsentSiteDoesNotLiftTheAllowance` | [unknown-envelope-lifts-the-allowance](bugs/unknown-envelope-lifts-the-allowance.md) |
@@ -276,6 +279,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | HR3 | fixed | `TestAddedNodeIsNoLostDisk` | [old-nodes-counted-as-lost-disks](bugs/old-nodes-counted-as-lost-disks.md) |
 | NI4 | fixed | `TestUploadsToASlowSiteGetNo429ForTheLink` | [file-query-spins-at-its-deadline](bugs/file-query-spins-at-its-deadline.md) |
 | NI5 | fixed | `TestPopularFileIsRarelyTransferredInsideTheSite` | [popular-file-test-collides](bugs/popular-file-test-collides.md) |
+| NI6 | fixed | `TestUniformlySlowSiteSendsFewFurtherMessages` | [slow-site-probes-in-a-pause](bugs/slow-site-probes-in-a-pause.md) |
 | MV1 | fixed | `TestSharedAddressIsInsertedOnceAndDeletedOncePerPendingParty`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | MV2 | fixed | `TestSeedingStartAtVersion4HasTheEffectsHashOfRelease02`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | RC1 | fixed | `TestBackupHasChangesBetweenScansOfBothSites` | [A backup lacked signatures](independent-check-of-release-0.3.md#findings) |

@@ -16,3 +16,5 @@ The history checker has the same rule. The finder's script passes in all three v
 Without `replaces`, bytes that were first a shown copy still count as that copy's document if they are attached under a name that the create lacks, or after the next shown copy has replaced them.
 
 **Rejected on paper.** Replacing only by name whenever the content has a second name in the same step: a stale signer who renames the document would drop a signature.
+
+**Open.** The last case under Cost still gives a needless 409. `TestShownCopyThatIsSignedWithoutReplacesAfterAnotherViewIsCurrent` shows it, and is expected to fail.

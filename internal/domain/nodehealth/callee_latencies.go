@@ -10,7 +10,10 @@ import (
 
 const (
 	// calleeLatencyLifetime is how long a call says something about its callee.
-	calleeLatencyLifetime = time.Second
+	// It outlasts a short pause of the load, in which the observers would otherwise probe every node of a uniformly slow site.
+	calleeLatencyLifetime = 3 * time.Second
+	// A call after a pause of calleeSmoothingPeriod replaces the average.
+	calleeSmoothingPeriod = time.Second
 	// calleeSmoothing is the inverse of the weight of a new call.
 	calleeSmoothing = 4
 	// The median of minCalleeCount nodes tolerates two slow ones.
@@ -28,7 +31,7 @@ type calleeLatencies struct {
 func (c *calleeLatencies) addCall(now time.Duration, node ids.NodeID, latency time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if previous, isKnown := c.byNode[node]; isKnown && now-previous.callTime < calleeLatencyLifetime {
+	if previous, isKnown := c.byNode[node]; isKnown && now-previous.callTime < calleeSmoothingPeriod {
 		latency = previous.average + (latency-previous.average)/calleeSmoothing
 	}
 	if c.byNode == nil {
