@@ -280,6 +280,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | NI4 | fixed | `TestUploadsToASlowSiteGetNo429ForTheLink` | [file-query-spins-at-its-deadline](bugs/file-query-spins-at-its-deadline.md) |
 | NI5 | fixed | `TestPopularFileIsRarelyTransferredInsideTheSite` | [popular-file-test-collides](bugs/popular-file-test-collides.md) |
 | NI6 | fixed | `TestUniformlySlowSiteSendsFewFurtherMessages` | [slow-site-probes-in-a-pause](bugs/slow-site-probes-in-a-pause.md) |
+| NI7 | fixed | `TestErasureRemovesDeletedKeysFromTheManifests` | [manifest-keeps-address-hashes](bugs/manifest-keeps-address-hashes.md) |
 | MV1 | fixed | `TestSharedAddressIsInsertedOnceAndDeletedOncePerPendingParty`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | MV2 | fixed | `TestSeedingStartAtVersion4HasTheEffectsHashOfRelease02`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | RC1 | fixed | `TestBackupHasChangesBetweenScansOfBothSites` | [A backup lacked signatures](independent-check-of-release-0.3.md#findings) |
@@ -653,7 +654,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | TG2 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite` | [planned-changes-end-the-proof](bugs/planned-changes-end-the-proof.md), [reference-audit](reference-audit.md) |
 | EA2 | fixed | `TestDecommissionWaitsIfBothSitesHaveTheLastCopiesOnStoppedNodes`, `TestDecommissionWaitsIfThePeerSiteLosesItsFiles` | [removal-under-overload](bugs/removal-under-overload.md) |
 | HW1 | fixed | `TestMergeWaitsForARepeatThatIsBehindABacklog` | [merge-ignores-repeat-behind-backlog](bugs/merge-ignores-repeat-behind-backlog.md) |
-| ER1 | fixed | `TestErasureRemovesDeletedKeysFromTheManifests` | [manifest-keeps-address-hashes](bugs/manifest-keeps-address-hashes.md) |
+| ER1 | fixed | `TestDeadNodesAreDecommissionedAfterPlannedChangesAtThePeerSite` | [planned-changes-end-the-proof](bugs/planned-changes-end-the-proof.md), [reference-audit](reference-audit.md) |
 | TK2 | fixed | `TestUncoveredShardIsRebuiltFromQuarantinedVotersOnlyIfAllArePresent` | [recover-replaces-replica-at-version-1](bugs/recover-replaces-replica-at-version-1.md) |
 | TK3 | fixed | None: its code is [deleted](minimum-version.md) | [restore-starts-empty-at-version-1](bugs/restore-starts-empty-at-version-1.md) |
 | ET1 | fixed | None: its code is [deleted](minimum-version.md) | [empty-disk-restarts-at-version-1](bugs/empty-disk-restarts-at-version-1.md) |

@@ -53,6 +53,7 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 - `--purged-since` does not correct the time of a tombstone of release 0.3 (GB21).
 - A node that receives a pinned, purged file after its own search keeps it until its next pass, while no erasure is shown.
 - A node without a quorum checks the token first, so one of a key that it has missed gets a final 401.
+- GF9 after several lost disks in a cut and the other site's loss, and GF10 with a suspended machine or one delayed connection.
 - `endQuorumFence` makes a drained site active.
 - `internal/cli/backup/location.go` uses `filepath.Abs`, as GC8 did.
 

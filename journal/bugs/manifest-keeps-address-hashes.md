@@ -1,4 +1,4 @@
-# ER1: hashes of purged addresses stayed in the manifest of the records DB
+# NI7: hashes of purged addresses stayed in the manifest of the records DB
 
 **Found by** a reading of the code, a model. It was a documented exception. `TestErasureRemovesDeletedKeysFromTheManifests` reproduces it.
 
