@@ -36,7 +36,7 @@ type node struct {
 	fileAttemptCount atomic.Int64
 	// isAvoided is set by a network error, a fence or a failed probe, and cleared by a successful probe.
 	isAvoided atomic.Bool
-	// isSilent is true if the node sent no HTTP response to any request during the last probe.
+	// isSilent is true if the node sent no HTTP response to any request during the last probe, or since.
 	isSilent     atomic.Bool
 	responseTime timestamp
 	// healthyResponseTime counts only 2xx, because a gateway also sends other statuses for a dead node.
@@ -46,6 +46,7 @@ type node struct {
 }
 
 func (n *node) recordResponse(status int) {
+	n.isSilent.Store(false)
 	n.responseTime.setToNow()
 	if status < http.StatusMultipleChoices {
 		n.healthyResponseTime.setToNow()
@@ -210,7 +211,6 @@ func (n *node) sendProbeRequest() (isAnswered bool) {
 	}
 	isReady := response.StatusCode < http.StatusInternalServerError
 	n.recordResponse(response.StatusCode)
-	n.isSilent.Store(false)
 	n.isAvoided.Store(!isReady)
 	n.site.isFenced.CompareAndSwap(isReady, false)
 	_, _ = io.CopyN(io.Discard, response.Body, maxProblemSize) // Only to reuse the connection.

@@ -281,6 +281,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | NI5 | fixed | `TestPopularFileIsRarelyTransferredInsideTheSite` | [popular-file-test-collides](bugs/popular-file-test-collides.md) |
 | NI6 | fixed | `TestUniformlySlowSiteSendsFewFurtherMessages` | [slow-site-probes-in-a-pause](bugs/slow-site-probes-in-a-pause.md) |
 | NI7 | fixed | `TestErasureRemovesDeletedKeysFromTheManifests` | [manifest-keeps-address-hashes](bugs/manifest-keeps-address-hashes.md) |
+| NI8 | fixed | `TestHAProxyServesThroughUnreadyNodes` | [client-keeps-an-old-silence](bugs/client-keeps-an-old-silence.md) |
 | MV1 | fixed | `TestSharedAddressIsInsertedOnceAndDeletedOncePerPendingParty`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | MV2 | fixed | `TestSeedingStartAtVersion4HasTheEffectsHashOfRelease02`, `TestRecordedCommandsGiveTheDigestsOfRelease02` | [upgrade](upgrade.md#equal-writes-of-02-and-03-at-cluster-version-4) |
 | RC1 | fixed | `TestBackupHasChangesBetweenScansOfBothSites` | [A backup lacked signatures](independent-check-of-release-0.3.md#findings) |
