@@ -13,8 +13,16 @@ The history checker has the same rule. The finder's script passes in all three v
 **Tests.** `TestNewShownCopyDoesNotReplaceTheSignedVersion` fails without the fix, and pins the results of version 5. `TestShownCopyDoesNotKeepAReplacedVersionCurrent` guards against the rule rejected below.
 
 **Cost.** If content has two document names and only one gets a new file without `replaces`, a signer under another name can still replace it.
-Without `replaces`, bytes that were first a shown copy still count as that copy's document if they are attached under a name that the create lacks, or after the next shown copy has replaced them.
 
 **Rejected on paper.** Replacing only by name whenever the content has a second name in the same step: a stale signer who renames the document would drop a signature.
 
-**Open.** The last case under Cost still gives a needless 409. `TestShownCopyThatIsSignedWithoutReplacesAfterAnotherViewIsCurrent` shows it, and is expected to fail.
+## A shown copy that is signed without `replaces`
+
+The first fix left this case: a view attaches bytes as `shown.pdf`, and a signature attaches them without `replaces`. They were known content, so they replaced nothing.
+After another view the next signer got a needless 409. Worse, and found while fixing that: the original stayed current, so a signer of the original got 200 and dropped the first signature.
+
+**Fix.** Content that only views have attached, under names that the create lacks and without a precondition, counts as new when any other file has it. The history checker has the same rule, with a planted error.
+
+**Rejected on paper.** Deciding by names alone: `signed.pdf`, `shown.pdf`, `signed.pdf` and `shown.pdf`, `signed.pdf`, `shown.pdf` differ only in the types of their steps, and in the first a stale signer must get 409.
+
+**Tests.** `TestShownCopyThatIsSignedWithoutReplacesAfterAnotherViewIsCurrent` and `TestShownCopyIsNewContentWhenItIsSigned` fail without it. `TestShownCopyThatAPreconditionHasReplacedStaysReplaced` guards its limit.

@@ -21,18 +21,18 @@ func (f *File) changesVersion() bool {
 	return f.hasPrecondition() && !bytes.Equal(f.Replaces, f.Sha256)
 }
 
-// CheckReplacedFiles returns nil if each file that r replaces is current, and r hides no current version behind a replaced one. filesByVersion
-// yields the files of the envelope's steps in order. The error is not permanent, because a later step can add or restore the file.
-func (s *State) CheckReplacedFiles(r *Request, limits *Limits, filesByVersion iter.Seq2[uint32, []*File]) *problem.Error {
+// CheckReplacedFiles returns nil if each file that r replaces is current, and r hides no current version behind a replaced one. requestsByVersion
+// yields, in order, the envelope's steps that have files. The error is not permanent, because a later step can add or restore the file.
+func (s *State) CheckReplacedFiles(r *Request, limits *Limits, requestsByVersion iter.Seq2[uint32, *Request]) *problem.Error {
 	versions := fileVersions{tracksReattachedFiles: limits.GetTracksReattachedFiles()}
 	if !r.ReplacesFiles() && (!versions.tracksReattachedFiles || len(r.Files) == 0 || s.preconditionHash == 0) {
 		return nil
 	}
 	versions.replacedBy, versions.replacedUnderName = map[ids.Hash]replacement{}, map[ids.Hash]map[string]replacement{}
 	versions.contentsByName, versions.isNameGuarded = map[string][]ids.Hash{}, map[string]bool{}
-	versions.documentNames, versions.isInitialName = map[ids.Hash][]string{}, map[string]bool{}
-	for stepVersion, stepFiles := range filesByVersion {
-		versions.applyFiles(stepFiles, stepVersion)
+	versions.documentNames, versions.isInitialName, versions.isShownCopy = map[ids.Hash][]string{}, map[string]bool{}, map[ids.Hash]bool{}
+	for stepVersion, request := range requestsByVersion {
+		versions.applyFiles(request, stepVersion)
 	}
 	for index, file := range r.Files {
 		if !file.hasPrecondition() {
@@ -49,7 +49,7 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, filesByVersion it
 	if !versions.tracksReattachedFiles {
 		return nil
 	}
-	versions.applyFiles(r.Files, s.GetVersion()+1)
+	versions.applyFiles(r, s.GetVersion()+1)
 	return versions.checkLastFiles(r.Files)
 }
 
@@ -76,20 +76,24 @@ type fileVersions struct {
 	documentNames map[ids.Hash][]string
 	// isInitialName is true for the names of the envelope's first step.
 	isInitialName map[string]bool
+	// isShownCopy is true for content that only views have attached, under other names than the initial ones, and that no precondition has named.
+	isShownCopy map[ids.Hash]bool
 	// isNameGuarded is true once a file of that name has replaced another by its precondition.
 	isNameGuarded map[string]bool
 }
 
 // applyFiles lets new content without Replaces replace the earlier files of the same name, so that the precondition
-// also detects the steps of clients that do not use it. Known content without Replaces neither replaces a file nor becomes current.
-func (v fileVersions) applyFiles(files []*File, stepVersion uint32) {
+// also detects the steps of clients that do not use it. Known content without Replaces neither replaces a file nor becomes current,
+// but a shown copy is new content once it is attached as a document.
+func (v fileVersions) applyFiles(request *Request, stepVersion uint32) {
 	var added, reattached []*File
-	for _, file := range files {
-		switch _, isKnown := v.replacedBy[toHash(file.Sha256)]; {
+	for _, file := range request.Files {
+		_, isKnown := v.replacedBy[toHash(file.Sha256)]
+		switch isNewDocument := v.isShownCopy[toHash(file.Sha256)] && !file.hasPrecondition() && v.isDocument(request, file); {
 		case file.changesVersion(), file.hasPrecondition() && !v.tracksReattachedFiles:
 			v.markReplaced(toHash(file.Replaces), replacement{stepVersion, file})
 			v.isNameGuarded[file.Name] = true
-		case isKnown:
+		case isKnown && !isNewDocument:
 			reattached = append(reattached, file)
 			continue
 		case file.Name != "":
@@ -106,6 +110,9 @@ func (v fileVersions) applyFiles(files []*File, stepVersion uint32) {
 			}
 		}
 		added = append(added, file)
+	}
+	if v.tracksReattachedFiles {
+		v.recordShownCopies(request)
 	}
 	for _, file := range added {
 		hash := toHash(file.Sha256)
@@ -124,6 +131,23 @@ func (v fileVersions) applyFiles(files []*File, stepVersion uint32) {
 			if v.isInitialName[file.Name] && !slices.Contains(v.documentNames[hash], file.Name) {
 				v.documentNames[hash] = append(v.documentNames[hash], file.Name)
 			}
+		}
+	}
+}
+
+// isDocument is false for a file of request that may be only the copy that a party was shown.
+func (v fileVersions) isDocument(request *Request, file *File) bool {
+	return request.Type != StepType_STEP_TYPE_VIEW || v.isInitialName[file.Name] || file.hasPrecondition()
+}
+
+// recordShownCopies lets each content be a shown copy until its first use as a document.
+func (v fileVersions) recordShownCopies(request *Request) {
+	for _, file := range request.Files {
+		hash := toHash(file.Sha256)
+		isShownCopy, isKnown := v.isShownCopy[hash]
+		v.isShownCopy[hash] = (isShownCopy || !isKnown) && !v.isDocument(request, file)
+		if file.hasPrecondition() {
+			v.isShownCopy[toHash(file.Replaces)] = false
 		}
 	}
 }

@@ -125,9 +125,9 @@ func TestReplacedFileCannotBecomeTheLastOfItsName(t *testing.T) {
 	require.Nil(t, checkFiles(clusterversion.CorrectedRules, newFileVersion("shown", 1, 0)))
 }
 
-func (e *testEnvelope) iterateFiles(yield func(uint32, []*File) bool) {
+func (e *testEnvelope) iterateFiles(yield func(uint32, *Request) bool) {
 	for _, step := range e.steps {
-		if !yield(step.Version, step.Request.Files) {
+		if !yield(step.Version, step.Request) {
 			return
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/problem"
-	"serafin.example/store/test/knownbug"
 )
 
 func TestNewShownCopyDoesNotReplaceTheSignedVersion(t *testing.T) {
@@ -46,8 +45,39 @@ func TestShownCopyDoesNotKeepAReplacedVersionCurrent(t *testing.T) {
 }
 
 func TestShownCopyThatIsSignedWithoutReplacesAfterAnotherViewIsCurrent(t *testing.T) {
-	knownbug.ExpectFailure(t, "HP1", "the newest lease cannot be signed")
 	e := newLeaseEnvelope(t, []*File{newFileVersion("shown", 3, 0)}, []*File{newFileVersion("shown", 5, 0)}, []*File{newFileVersion("lease", 3, 0)})
 	request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion("lease", 9, 3)}}
 	require.Nil(t, e.CheckReplacedFiles(request, NewLimits(clusterversion.CorrectedRules), e.iterateFiles), "the newest lease cannot be signed")
+}
+
+func TestShownCopyIsNewContentWhenItIsSigned(t *testing.T) {
+	for _, name := range []string{"lease", "signed"} {
+		for _, isViewedAgainFirst := range []bool{false, true} {
+			e := newLeaseEnvelope(t, []*File{newFileVersion("shown", 3, 0)})
+			steps := []*Request{
+				{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion(name, 3, 0)}},
+				{Type: typeView, PartyId: "p1", Files: []*File{newFileVersion("shown", 5, 0)}},
+			}
+			if isViewedAgainFirst {
+				slices.Reverse(steps)
+			}
+			for _, step := range steps {
+				e.steps = append(e.steps, &Step{Version: uint32(len(e.steps) + 1), Request: step})
+			}
+			checkSignature := func(replacedContent byte) *problem.Error {
+				request := &Request{Type: typeSign, PartyId: "p2", Files: []*File{newFileVersion(name, 9, replacedContent)}}
+				return e.CheckReplacedFiles(request, NewLimits(clusterversion.CorrectedRules), e.iterateFiles)
+			}
+			require.Nil(t, checkSignature(3), "name %s, isViewedAgainFirst %v", name, isViewedAgainFirst)
+			if name == "lease" {
+				require.ErrorContains(t, checkSignature(1), `already replaced by "lease" with sha256 0303`, "a signer of the original drops a signature")
+			}
+		}
+	}
+}
+
+func TestShownCopyThatAPreconditionHasReplacedStaysReplaced(t *testing.T) {
+	e := newLeaseEnvelope(t, []*File{newFileVersion("shown", 3, 0)}, []*File{newFileVersion("lease", 4, 3)})
+	request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion("lease", 3, 0)}}
+	require.ErrorContains(t, e.CheckReplacedFiles(request, NewLimits(clusterversion.CorrectedRules), e.iterateFiles), `already replaced by "lease" with sha256 0404`)
 }

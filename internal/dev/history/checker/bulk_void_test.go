@@ -46,3 +46,12 @@ func (b *builder) newReattachment(partyID string, earlier *operation) *history.R
 	request.Files = earlier.Request.Files[:1]
 	return request
 }
+
+// signShownCopy shows a new file under the second name, and signs it under the first without a precondition.
+func (b *builder) signShownCopy(create *operation) *operation {
+	view, signature := b.newRequest(client.StepView, "p1"), b.newRequest(client.StepSign, "p1")
+	view.Files, view.IsMultipart = []history.File{create.Request.Files[0], history.NewFile(16)}, true
+	signature.Files = view.Files[1:]
+	b.applyWrite("a", testID, view)
+	return b.applyWrite("a", testID, signature)
+}

@@ -15,6 +15,8 @@ type fileVersions struct {
 	isReplacedUnderFirstName map[client.Hash]bool
 	// documentNames has the names under which each content was last new or restored, or attached again as an initial name, and which have had no new file since.
 	documentNames map[client.Hash]map[int]bool
+	// isDocument marks the contents that a precondition has named, or that were attached by another step than a view or under an initial name.
+	isDocument map[client.Hash]bool
 	// initialNameCount is the number of files in the first step.
 	initialNameCount int
 	// firstFiles has the content of each step's first file.
@@ -23,11 +25,20 @@ type fileVersions struct {
 	isFirstNameGuarded bool
 }
 
-func (v *fileVersions) addStep(hashes []client.Hash, replaced client.Hash) {
+func (v *fileVersions) addStep(stepType client.StepType, hashes []client.Hash, replaced client.Hash) {
 	var addedNames, reattachedNames []int
 	var successor client.Hash
+	var documents []client.Hash
+	if replaced != (client.Hash{}) {
+		documents = append(documents, replaced, hashes[0])
+	}
 	for name, hash := range hashes {
-		switch _, isKnown := v.isCurrent[hash]; {
+		_, isKnown := v.isCurrent[hash]
+		if stepType != client.StepView || name < v.initialNameCount {
+			documents = append(documents, hash)
+			isKnown = v.isDocument[hash] || isKnown && name == 0 && hash == replaced
+		}
+		switch {
 		case name == 0 && replaced != client.Hash{} && hash != replaced:
 			v.isCurrent[replaced], v.isFirstNameGuarded, successor = false, true, hash
 		case isKnown:
@@ -46,6 +57,9 @@ func (v *fileVersions) addStep(hashes []client.Hash, replaced client.Hash) {
 			}
 		}
 		addedNames = append(addedNames, name)
+	}
+	for _, hash := range documents {
+		v.isDocument[hash] = true
 	}
 	for _, name := range addedNames {
 		hash := hashes[name]
@@ -74,11 +88,12 @@ func (s state) allowsReplacement(request *history.Request) bool {
 		return true
 	}
 	versions := &fileVersions{isCurrent: map[client.Hash]bool{}, isReplacedUnderFirstName: map[client.Hash]bool{}, documentNames: map[client.Hash]map[int]bool{}}
+	versions.isDocument = map[client.Hash]bool{}
 	for index, step := range s.steps {
 		if index == 0 {
 			versions.initialNameCount = len(step.FileHashes)
 		}
-		versions.addStep(step.FileHashes, step.Replaces)
+		versions.addStep(step.Type, step.FileHashes, step.Replaces)
 	}
 	if request.Replaces != (client.Hash{}) && !versions.isCurrentUnderFirstName(request.Replaces) {
 		return false
@@ -87,6 +102,6 @@ func (s state) allowsReplacement(request *history.Request) bool {
 	for _, file := range request.Files {
 		hashes = append(hashes, file.Hash)
 	}
-	versions.addStep(hashes, request.Replaces)
+	versions.addStep(request.Type, hashes, request.Replaces)
 	return !versions.isFirstNameGuarded || versions.isCurrentUnderFirstName(hashes[0]) || !slices.ContainsFunc(versions.firstFiles, versions.isCurrentUnderFirstName)
 }

@@ -21,6 +21,12 @@ var legalHistories = []historyCase{
 		b.applyWrite("a", testID, b.newReplacement("p2", first))
 		b.auditEnvelope()
 	}},
+	{"replacement of a signed shown copy", func(b *builder, create *operation) {
+		signature := b.signShownCopy(create)
+		b.rejectAction(b.newReplacement("p2", create), client.CodeVersionConflict)
+		b.applyWrite("a", testID, b.newReplacement("p2", signature))
+		b.auditEnvelope()
+	}},
 	{"purge after unanswered releases", releaseHoldsAndPurge},
 	{"list between a release and its condition", listHoldsAfterCondition},
 	{"refusal of an import in a cut", refuseImportInCut},

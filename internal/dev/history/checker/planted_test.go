@@ -218,6 +218,11 @@ var plantedBugs = map[string][]historyCase{
 			b.applyWrite("a", testID, b.newReplacement("p2", create))
 			b.readEnvelope("a")
 		}},
+		{"file replaced after a signature of the shown copy", func(b *builder, create *operation) {
+			b.signShownCopy(create)
+			b.applyWrite("a", testID, b.newReplacement("p2", create))
+			b.readEnvelope("a")
+		}},
 		{"replaced file as the last of its name", func(b *builder, create *operation) {
 			b.applyWrite("a", testID, b.newReplacement("p1", create))
 			b.applyWrite("a", testID, b.newReattachment("p2", create))
