@@ -83,6 +83,8 @@ type Error struct {
 	IsNotApplied bool
 	// MayApplyAtPeer is set with IsNotApplied if this site has forwarded the write, and the other site may apply it.
 	MayApplyAtPeer bool
+	// IsPartlyApplied is set on a rejection of a command whose other changes are in force.
+	IsPartlyApplied bool
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }

@@ -33,6 +33,8 @@ type auditState struct {
 	isSharedRead bool
 	// code is that of the request's error.
 	code problem.Code
+	// isPartlyApplied makes the outcome of a rejected request unknown.
+	isPartlyApplied bool
 }
 
 // AuditPost returns the Policies of an operator's route whose POST is recorded as operation.
@@ -127,7 +129,7 @@ func (c *call) finishAudit(status int) {
 	switch c.audit = nil; {
 	case status >= http.StatusOK && status < http.StatusBadRequest, status == http.StatusNotFound && state.isSharedRead:
 		outcome = auditlog.Succeeded
-	case status >= http.StatusBadRequest && status < http.StatusInternalServerError:
+	case status >= http.StatusBadRequest && status < http.StatusInternalServerError && !state.isPartlyApplied:
 		outcome = auditlog.Refused
 	}
 	if state.finish != nil {

@@ -115,7 +115,8 @@ func (c *call) writeError(err error) {
 	}
 	document := c.newProblemDocument(err)
 	if c.audit != nil {
-		c.audit.code = document.Code
+		cause, isProblem := errors.AsType[*problem.Error](err)
+		c.audit.code, c.audit.isPartlyApplied = document.Code, isProblem && cause.IsPartlyApplied
 	}
 	if document.Retryable {
 		c.exchange.AddHeader("Retry-After", retryAfterSeconds)

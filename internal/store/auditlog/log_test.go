@@ -71,3 +71,15 @@ func TestMalformedRecordIsListedAsSuch(t *testing.T) {
 	}
 	require.Equal(t, []string{"purge", MalformedOperation, MalformedOperation, MalformedOperation}, operations)
 }
+
+func TestRefusedRetryKeepsTheUnknownOutcomeOfASharedRecord(t *testing.T) {
+	records := openSpool(vfs.NewMem(), nil)
+	for index := range maxSpooledCount {
+		records.beginRequest(Record{ID: fmt.Sprint(index), Operation: "tenant_set"}, true)
+	}
+	for index, attempt := range []struct{ outcome, expected Outcome }{{Unknown, Unknown}, {Refused, Unknown}, {Succeeded, Succeeded}, {Refused, Refused}} {
+		entry, _ := records.beginRequest(Record{ID: fmt.Sprint("attempt", index), Operation: "site_mode", Outcome: Unknown}, false)
+		records.finishRequest(entry, attempt.outcome)
+		require.Equal(t, attempt.expected, records.getRecord(entry).Outcome, "attempt %d", index)
+	}
+}

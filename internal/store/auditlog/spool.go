@@ -44,6 +44,8 @@ type spoolEntry struct {
 	record Record
 	// requestCount counts the running requests, which may still set the outcome.
 	requestCount int
+	// hasUnknownAttempt means that a request of this record may have taken effect, whatever a later one gets.
+	hasUnknownAttempt bool
 	// changed wakes the delivery. nextAttempt is closed when a delivery attempt with the present record has ended.
 	changed, nextAttempt chan struct{}
 }
@@ -85,7 +87,9 @@ func (s *spool) beginRequest(record Record, needsShards bool) (entry *spoolEntry
 		if needsShards {
 			return nil, nil
 		}
-		entry = s.findFailedAttempt(record)
+		if entry = s.findFailedAttempt(record); entry != nil {
+			entry.hasUnknownAttempt = true
+		}
 	}
 	if entry == nil {
 		entry = newSpoolEntry(record)
@@ -123,7 +127,7 @@ func (s *spool) getRecord(entry *spoolEntry) Record {
 func (s *spool) finishRequest(entry *spoolEntry, outcome Outcome) (nextAttempt <-chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if entry.requestCount--; outcome != Unknown {
+	if entry.requestCount--; outcome == Succeeded || outcome == Refused && !entry.hasUnknownAttempt {
 		entry.record.Outcome = outcome
 	}
 	syncutil.Notify(entry.changed)

@@ -36,7 +36,8 @@ func (s *Service) UpdateTenant(ctx context.Context, update custody.TenantUpdate)
 	}
 	isReleased := func(name string) bool { return !tenant.Policy.FindHold(name).IsActive() }
 	if slices.ContainsFunc(update.Holds, isReleased) || update.Retention != nil && tenant.Policy.GetRetention() < policy.GetRetention() {
-		return Tenant{}, problem.Errorf(problem.VersionConflict, "a concurrent command has released a hold or shortened the retention that this one has set")
+		return Tenant{}, &problem.Error{Code: problem.VersionConflict, IsPartlyApplied: true,
+			Detail: "a concurrent command has released a hold or shortened the retention that this one has set; its other changes are in force"}
 	}
 	tenant.IsPolicyIncomplete = false
 	return tenant, nil

@@ -126,3 +126,20 @@ func TestMeterReleasesMoreListedUploadsThanItKeeps(t *testing.T) {
 	byteCount, _ := m.sumUploads(now, time.Second)
 	require.Zero(t, byteCount)
 }
+
+func TestUpdateThatLosesToAConcurrentReleaseReportsItsOtherChanges(t *testing.T) {
+	service, shards := newFakeService()
+	submit := service.options.SubmitOperation
+	service.options.SubmitOperation = func(ctx context.Context, id ids.Shard, operation *shard.Operation) (*shard.Result, error) {
+		if operation.Custody != nil && id == 0 {
+			release := operation.Custody.Change.FindHold("released").NewRelease()
+			shards[id].policies[ids.NewTenant("acme")] = &custody.Policy{Restrictions: []*custody.Restriction{release}}
+		}
+		return submit(ctx, id, operation)
+	}
+	_, err := service.UpdateTenant(t.Context(), custody.TenantUpdate{TenantName: "acme", Holds: []string{"kept", "released"}})
+	var conflict *problem.Error
+	require.ErrorAs(t, err, &conflict)
+	require.Equal(t, []string{"kept"}, shards[0].policies[ids.NewTenant("acme")].ListHolds())
+	require.True(t, conflict.IsPartlyApplied)
+}
