@@ -73,6 +73,7 @@ type Monitor struct {
 	// states is replaced, never modified. It keeps former members, which are down.
 	states         atomic.Pointer[map[ids.NodeID]*nodeState]
 	isPeerSiteGone atomic.Bool
+	isVoting       atomic.Bool
 	isIsolated     atomic.Bool
 	isSiteStalled  atomic.Bool
 	observer       atomic.Pointer[Observer]
@@ -158,6 +159,9 @@ func (m *Monitor) HasFailedWithin(node ids.NodeID, period time.Duration) bool {
 // IsPeerSiteGone reports whether a majority of this site's nodes each find that most of the
 // peer site's nodes do not answer.
 func (m *Monitor) IsPeerSiteGone() bool { return m.isPeerSiteGone.Load() }
+
+// IsVotingPeerSiteGone reports whether this node finds that most of the peer site's nodes do not answer.
+func (m *Monitor) IsVotingPeerSiteGone() bool { return m.isVoting.Load() }
 
 // ReportFailure probes a node to which a call has failed or is slow. Repeated reports cost an atomic load.
 func (m *Monitor) ReportFailure(node ids.NodeID) {
@@ -331,6 +335,7 @@ func (m *Monitor) publishState() (hasChanged bool) {
 			hasChanged = true
 		}
 	}
+	m.isVoting.Store(m.detector.isVoting)
 	m.isSiteStalled.Store(m.detector.isSiteStalled())
 	if isIsolated := m.detector.isIsolated(); isIsolated != m.isIsolated.Swap(isIsolated) {
 		slog.Warn("isolation from most of this site changed", "is_isolated", isIsolated)

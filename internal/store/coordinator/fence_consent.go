@@ -26,16 +26,26 @@ var (
 	errNoConsent  = errors.New("no node of the peer site has consented")
 
 	errPeerModeUnknown = errors.New("neither the other site nor the witness answers, so that site may be fenced too; restore a route, or stop this site's nodes instead")
+	errPeerNotServing  = errors.New("the other site cannot serve every shard and file group")
 	errPeerSilent      = errors.New("the witness does not hear most nodes of the other site")
 )
 
-// fenceForOperator fences this site unless its peer is fenced. If the peer does not answer, the witness
+// fenceForOperator fences this site unless its peer is fenced or cannot serve every shard and file group. If the peer does not answer, the witness
 // must hear most of its nodes: the witness forgets the fence of a site that has stopped. It fails if neither answers.
 func (c *SiteController) fenceForOperator(ctx context.Context) error {
+	peerSummaries := make(chan *Summary, 1)
+	go func() { peerSummaries <- c.status.fetchPeerSummary() }()
+	var obstacle string
 	err := c.options.SiteMap.FenceSelf(ctx, sitemap.CauseOperator, func(ctx context.Context) error {
 		consentContext, cancel := context.WithTimeout(ctx, operatorConsentTimeout)
 		defer cancel()
-		if err := c.requestFenceConsent(consentContext); !errors.Is(err, errNoConsent) {
+		switch err := c.requestFenceConsent(consentContext); {
+		case err == nil:
+			if obstacle = (<-peerSummaries).findServiceObstacle(c.options.ShardCount); obstacle != "" {
+				return errPeerNotServing
+			}
+			return nil
+		case !errors.Is(err, errNoConsent):
 			return err
 		}
 		switch peer, err := witness.QueryPresence(ctx, c.options.Transport, witness.FenceClaimed); {
@@ -57,6 +67,8 @@ func (c *SiteController) fenceForOperator(ctx context.Context) error {
 		return err
 	case errors.Is(err, errSiteFenced):
 		return problem.Errorf(problem.InvalidTransition, "site %s is fenced, so no site would serve; run 'serafin site resume %s' first", peer, peer)
+	case errors.Is(err, errPeerNotServing):
+		return problem.Errorf(problem.InvalidTransition, "site %s %s. It cannot replace site %s, whose nodes you can stop instead", peer, obstacle, c.site)
 	case errors.Is(err, errPeerSilent):
 		return problem.Errorf(problem.InvalidTransition,
 			"site %s answers neither this site nor the witness, and may be fenced, so no site would serve; start it first, or stop this site's nodes instead", peer)

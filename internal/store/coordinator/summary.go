@@ -124,13 +124,15 @@ func (a *StatusAggregator) CheckReadiness() error {
 }
 
 // isMostOfSiteDown differs from liveness.Monitor.IsIsolated in counting the nodes that answer but are not admitted,
-// and in applying to a half of the site that is no quorum.
+// and in applying to a half of the site that is no quorum, or that has lost the peer site. Only a majority can find that site gone.
 func (a *StatusAggregator) isMostOfSiteDown() bool {
 	const minDownTime = 2 * time.Second
 	siteMap := a.options.SiteMap.GetMap()
-	return !siteMap.IsQuorum(slices.DeleteFunc(slices.Clone(siteMap.GetNodes()), func(node ids.NodeID) bool {
+	liveNodes := slices.DeleteFunc(slices.Clone(siteMap.GetNodes()), func(node ids.NodeID) bool {
 		return !a.options.Liveness.IsUp(node) && !a.options.Liveness.HasFailedWithin(node, minDownTime)
-	}))
+	})
+	awaitsVerdict := a.options.Liveness.IsVotingPeerSiteGone() && !a.options.Liveness.IsPeerSiteGone()
+	return !siteMap.IsQuorum(liveNodes) || awaitsVerdict && 2*len(liveNodes) == len(siteMap.GetNodes())
 }
 
 // collectStatusSummary is collectSiteSummary with the coverage of the file groups.

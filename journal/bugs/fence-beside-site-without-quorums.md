@@ -1,0 +1,13 @@
+# JL4: `site fence` handed all traffic to a site whose shards lack a quorum
+
+**Found by** a model, by reading the fix of [GO7](drain-to-site-without-quorum.md). Shown in virtual time.
+
+**Symptom.** With two of five nodes down at site b, `site fence a` succeeded. No site then served the shards without a quorum, and site b could not fence itself in favor of the healthy site.
+
+**Cause.** The other site's consent meant only that it was not fenced.
+
+**Fix.** The command has the precondition of a drain: it is refused while the other site has a shard without a leader, an empty or halted one, or a file group without a write quorum.
+
+**Test.** `TestFenceIsRefusedWhileTheOtherSiteLacksQuorums` fails without the fix.
+
+**Cost.** One query of the other site. To take a site out beside such a peer, an operator must stop its nodes.
