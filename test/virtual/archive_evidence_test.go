@@ -327,7 +327,8 @@ func TestRecordOfAnEvictedEnvelopeTakesOneRequestToTheStore(t *testing.T) {
 		eviction.setStoreFault(func(ctx context.Context, _, _ string) error { return clock.Sleep(ctx, 1200*time.Millisecond) }, "a")
 		eviction.requireStatusCode(http.StatusOK, "a1", f.NewRead(f.envelopeIDs[0]))
 		repeated := eviction.requireStatusCode(http.StatusOK, "a1", f.NewRead(f.envelopeIDs[0]))
-		require.Less(t, repeated.End-repeated.Start, time.Second, "the slow check is not reused")
+		require.Greater(t, repeated.End-repeated.Start, time.Second, "the read relies on an earlier check")
+		require.Less(t, repeated.End-repeated.Start, 2*time.Second, "the read takes several requests")
 		require.Zero(t, eviction.countHotFiles("a")+eviction.countHotFiles("b"))
 
 		eviction.setStoreFault(blockStoreOperation, "b")

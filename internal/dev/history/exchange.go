@@ -11,7 +11,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -71,7 +73,20 @@ func (r *Recorder) streamAnswer(ctx context.Context, operation *Operation, reque
 	operation.End = operation.Start
 	var connectionTime atomic.Int64
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectionTime.Store(int64(r.GetTime())) }}
+	var interimMutex sync.Mutex
+	isWaiting := true
+	trace.Got1xxResponse = func(int, textproto.MIMEHeader) error {
+		interimMutex.Lock()
+		defer interimMutex.Unlock()
+		if isWaiting {
+			body.recordProgress()
+		}
+		return nil
+	}
 	response, err := r.sendRequest(httptrace.WithClientTrace(ctx, trace), operation.Target, request)
+	interimMutex.Lock()
+	isWaiting = false // The transport can still read an interim response after a cancellation.
+	interimMutex.Unlock()
 	body.recordProgress()
 	operation.Silence = max(operation.Silence-request.pollTime, 0)
 	if len(request.body) > maxTimedBodySize {

@@ -71,7 +71,7 @@ func (d *Downloader) OpenWithoutStoring(ctx context.Context, envelope ids.Envelo
 // CheckWithArchive is Check, except that it fetches only those files without a hot copy that verifyArchived returns.
 func (r *Resolver) CheckWithArchive(ctx context.Context, files []ids.FileInfo, verifyArchived func([]ids.FileInfo) (unverified []ids.FileInfo, err error)) error {
 	startTime := time.Now()
-	locations, err := r.quorum.runQuery(ctx, queryOptions{mode: modeVerify, keys: getKeys(files)})
+	locations, err := r.findIntactCopies(ctx, files)
 	if err != nil {
 		return err
 	}

@@ -75,8 +75,9 @@ func (r *LocalReplica) startLocalLookup(request lookup, done func([]answer, erro
 		done(answers, nil)
 		return
 	}
+	check := r.options.Packs.BeginCheck(!request.forbidsReuse)
 	err := r.startShortTask(r.selectTaskRunner(request), func(context.Context) {
-		answers := r.lookUpLocal(request)
+		answers := r.lookUpWithCheck(request, check)
 		if lowest := slices.Min(answers); request.waitMilliseconds == 0 || lowest.isHeld() || lowest == answerOtherPlacement {
 			done(answers, nil)
 			return
@@ -94,7 +95,7 @@ const maxShortLookupKeyCount = 16
 // selectTaskRunner returns nil for a lookup that is long or waits for a sync.
 func (r *LocalReplica) selectTaskRunner(request lookup) *eventloop.TaskRunner {
 	switch {
-	case request.renewsUpload || request.mode == modeVerify && request.checksBytes || len(request.keys) > maxShortLookupKeyCount:
+	case request.renewsUpload || request.readTime > 0 || request.mode == modeVerify && request.checksBytes || len(request.keys) > maxShortLookupKeyCount:
 		return nil
 	case request.mode == modeVerify || request.checksBytes:
 		return &r.verifyTasks

@@ -93,6 +93,8 @@ type testCluster struct {
 	fullNodes sync.Map
 	// openErrors maps a node to the error with which its fillableFS opens streamed packs.
 	openErrors sync.Map
+	// streamedReadDelay is the time.Duration that each read of a streamed pack takes.
+	streamedReadDelay atomic.Int64
 	// readAgreedTime is the option of the nodes that start from now on.
 	readAgreedTime func() (time.Time, bool)
 	// misplacedGroups maps a node to its last argument of Options.RecordMisplacedGroups.

@@ -22,11 +22,11 @@ func (e *environment) hasOrigins() bool {
 }
 
 // describeLocalCopy answers modeExistence for one file.
-func (r *LocalReplica) describeLocalCopy(key ids.FileKey, now time.Time) answer {
+func (r *LocalReplica) describeLocalCopy(key ids.FileKey) answer {
 	packs := r.options.Packs
 	info, err := packs.Stat(key)
 	if errors.Is(err, pack.ErrNotFound) && packs.HasDamagedCopy(key) {
-		info, err = r.verifyLocal(key, now) // The damage may have been temporary.
+		info, err = r.verifyLocal(key, packs.BeginCheck(true)) // The damage may have been temporary.
 	}
 	if err != nil || !r.hasOrigins() {
 		return r.getAnswer(key, info, err)
@@ -43,7 +43,7 @@ func (r *LocalReplica) describeLocalCopy(key ids.FileKey, now time.Time) answer 
 
 // hasRecentUpload reports whether this node's copy alone proves that the file exists.
 func (r *LocalReplica) hasRecentUpload(key ids.FileKey) bool {
-	return isReplica(r.getFileNodes(key.GetGroup()), r.self) && r.describeLocalCopy(key, time.Now()) == recentUpload.encodeAnswer()
+	return isReplica(r.getFileNodes(key.GetGroup()), r.self) && r.describeLocalCopy(key) == recentUpload.encodeAnswer()
 }
 
 // collectEvidence asks the members of each file's group and, unless they prove that it exists, the nodes with misplaced files.

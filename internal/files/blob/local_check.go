@@ -8,7 +8,7 @@ import (
 
 // CheckLocalCopies is Check, except that it fails instead of fetching a missing file.
 func (r *Resolver) CheckLocalCopies(ctx context.Context, files []ids.FileInfo) error {
-	locations, err := r.quorum.runQuery(ctx, queryOptions{mode: modeVerify, keys: getKeys(files)})
+	locations, err := r.findIntactCopies(ctx, files)
 	if err != nil {
 		return err
 	}

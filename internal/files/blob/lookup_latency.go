@@ -27,5 +27,5 @@ func (l *lookupLatency) addSample(latency time.Duration) {
 func (l *lookupLatency) isLate(elapsed time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return elapsed >= min(lateLookupFactor*l.median.latency, maxLookupDelay) || l.median.sampleCount < warmUpSampleCount
+	return elapsed >= min(lateLookupFactor*l.median.latency, maxLookupDelay) || elapsed >= 0 && l.median.sampleCount < warmUpSampleCount
 }

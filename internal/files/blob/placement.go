@@ -98,7 +98,7 @@ func (q *query) needsRepetition() bool {
 			continue
 		}
 		if state.disagreeingNode != 0 || q.quorum.hasMovedSince(q.keys[index].GetGroup(), q.stamp) {
-			return q.repeatedFor+time.Since(q.startTime) < placementTimeout+q.arrivalWait
+			return q.repeatedFor+time.Since(q.startTime) < placementTimeout+q.getTimeout()-queryTimeout
 		}
 	}
 	return false

@@ -1,23 +1,55 @@
 package blob
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/test/knownbug"
+	"serafin.example/store/internal/base/watchdog"
 )
 
-// A late transfer can replace the pack, which discards the result of the earlier check.
+type slowFile struct {
+	vfs.File
+	readDelay *atomic.Int64
+}
+
+func (f slowFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	time.Sleep(time.Duration(f.readDelay.Load()))
+	return f.File.ReadAt(buffer, offset)
+}
+
+// The check of one file outlasts both an ordinary lookup and the request's timeout.
 func TestRequestBeyondItsBudgetFindsRecentDamage(t *testing.T) {
-	knownbug.AllowFailure(t, "K15", "an earlier check hides the damage")
+	t.Parallel()
 	c := newTestCluster(t, 3)
-	node, file := c.getNode(ids.SiteA, 1), c.newFile(largeSize)
+	node, file := c.getNode(ids.SiteA, 1), c.newFile(2*largeSize)
 	c.uploadToOneSite(node, file)
+	c.waitForReplicas(ids.SiteA, file)
+	c.streamedReadDelay.Store(int64(queryTimeout / 8))
+	ctx, cancel := watchdog.WithTimeout(c.ctx, queryTimeout)
+	defer cancel()
+	require.NoError(t, node.Resolver.Check(ctx, getInfos(file)))
 	c.corruptSilently(ids.SiteA, file)
-	// The request has spent a second on the envelope's other files.
-	_, err := node.Local.verifyLocal(file.Key, time.Now().Add(-time.Second))
-	require.Error(t, err, "an earlier check hides the damage")
+	require.Error(t, node.Resolver.CheckLocalCopies(c.ctx, getInfos(file)), "an earlier check hides the damage")
+	require.Error(t, node.Resolver.Check(c.ctx, getInfos(file)), "an earlier check hides the damage")
+}
+
+func TestCheckInSeveralBatchesCoversEveryFile(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	node, files := c.getNode(ids.SiteA, 1), c.newFiles(6)
+	c.uploadToOneSite(node, files...)
+	infos := getInfos(files...)
+	for index := range infos {
+		infos[index].Size = maxCheckBatchSize / 2
+	}
+	require.NoError(t, node.Resolver.Check(c.ctx, infos))
+	c.corruptSilently(ids.SiteA, files[3])
+	locations, err := node.Resolver.findIntactCopies(c.ctx, infos)
+	require.NoError(t, err)
+	require.Equal(t, infos[3:4], selectFiles(infos, locations, func(found *location) bool { return found.holderCount == 0 }))
 }

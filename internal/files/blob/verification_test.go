@@ -19,7 +19,11 @@ func (f fillableFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 	if err, isFailing := f.cluster.openErrors.Load(f.node); isFailing && strings.Contains(path, "/streamed/") {
 		return nil, err.(error)
 	}
-	return f.FS.Open(path, options...)
+	file, err := f.FS.Open(path, options...)
+	if err == nil && strings.Contains(path, "/streamed/") {
+		file = slowFile{file, &f.cluster.streamedReadDelay}
+	}
+	return file, err
 }
 
 // startWithSurplusCopy returns a large file that is on its replicas at site a, and on holder, which is down and no member of its group.

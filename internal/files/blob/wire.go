@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
@@ -133,6 +134,10 @@ type lookup struct {
 	checksBytes bool
 	// renewsUpload makes modePin restart the grace period of a held copy.
 	renewsUpload bool
+	// forbidsReuse makes modeVerify rely on no check from before the lookup. It needs cluster version 6.
+	forbidsReuse bool
+	// readTime extends the timeout of the call, and is not sent.
+	readTime time.Duration
 	stamp
 	// waitMilliseconds is the time for which a modePin lookup waits for files that have not arrived.
 	waitMilliseconds uint16
@@ -144,6 +149,7 @@ const (
 	// The flags share the first byte with the mode.
 	checksBytesFlag  = 0x80
 	renewsUploadFlag = 0x40
+	forbidsReuseFlag = 0x20
 )
 
 func encodeLookup(request lookup) []byte {
@@ -153,6 +159,9 @@ func encodeLookup(request lookup) []byte {
 	}
 	if request.renewsUpload {
 		payload[0] |= renewsUploadFlag
+	}
+	if request.forbidsReuse {
+		payload[0] |= forbidsReuseFlag
 	}
 	payload = binary.BigEndian.AppendUint16(appendStamp(payload, request.stamp), request.waitMilliseconds)
 	for index := range request.keys {
@@ -166,8 +175,8 @@ func decodeLookup(payload []byte) (lookup, error) {
 		return lookup{}, fmt.Errorf("lookup has invalid length %d", len(payload))
 	}
 	request := lookup{
-		mode: lookupMode(payload[0] &^ (checksBytesFlag | renewsUploadFlag)), stamp: decodeStamp(payload[1:]),
-		checksBytes: payload[0]&checksBytesFlag != 0, renewsUpload: payload[0]&renewsUploadFlag != 0,
+		mode: lookupMode(payload[0] &^ (checksBytesFlag | renewsUploadFlag | forbidsReuseFlag)), stamp: decodeStamp(payload[1:]),
+		checksBytes: payload[0]&checksBytesFlag != 0, renewsUpload: payload[0]&renewsUploadFlag != 0, forbidsReuse: payload[0]&forbidsReuseFlag != 0,
 		waitMilliseconds: binary.BigEndian.Uint16(payload[1+stampSize:]),
 		keys:             make([]ids.FileKey, (len(payload)-lookupHeaderSize)/ids.FileKeyLength),
 	}

@@ -3,7 +3,6 @@ package pack
 import (
 	"errors"
 	"sync"
-	"time"
 
 	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
@@ -143,7 +142,7 @@ func (c *committer) planRenewal(r *request) {
 func (c *committer) verifyHeldCopy(r *request) {
 	var verified entry
 	err := (*c.store.putGuard.Load())(r.key, func() (err error) {
-		verified, err = c.store.verifyFile(r.key, time.Now())
+		verified, err = c.store.BeginCheck(true).verifyCopy(r.key)
 		return err
 	})
 	if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNotFound) {

@@ -1,21 +1,23 @@
 package pack
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
+	"serafin.example/store/internal/base/syncutil"
 )
 
-// A request reads files of several chunks for about verifyBudget, at an assumed verifyBytesPerSecond. Beyond
+// A write reads files of several chunks for about verifyBudget, at an assumed verifyBytesPerSecond. Beyond
 // that it would time out, so it reuses a check of at most recentCheckAge, if the pack's modification time is unchanged.
 const (
 	verifyBudget         = time.Second
 	verifyBytesPerSecond = 1 << 30
-	// A check that took over slowCheckDuration is always reused.
+	// A check that took over slowCheckDuration is reused inside the budget too.
 	slowCheckDuration = time.Second
 	recentCheckAge    = time.Minute
 	recentCheckCount  = 4096
@@ -28,16 +30,33 @@ type recentCheck struct {
 
 var errChecksum = errors.New("checksum mismatch")
 
-// Verify reads and checks the file's bytes. A damaged or missing copy gives ErrCorrupt once, and then ErrStillCorrupt.
-func (s *Store) Verify(key ids.FileKey) (Info, error) { return s.VerifyForRequest(key, time.Now()) }
+// Check is one request's verification of files. It shares the reads that begin after BeginCheck with other requests.
+type Check struct {
+	store     *Store
+	startTime time.Time
+	minRead   syncutil.RunNumber
+	// mayReuse allows a recent check of a large file in place of a read.
+	mayReuse bool
+}
 
-// VerifyForRequest is Verify for one of the files that a request has been checking since startTime.
-func (s *Store) VerifyForRequest(key ids.FileKey, startTime time.Time) (Info, error) {
-	e, err := s.verifyFile(key, startTime)
+// BeginCheck does not block. mayReuse is for a request with a fixed timeout, whose repeat must find its checks done.
+func (s *Store) BeginCheck(mayReuse bool) Check {
+	return Check{store: s, startTime: time.Now(), minRead: s.checkReads.GetNextNumber(), mayReuse: mayReuse}
+}
+
+// GetAge returns the time since BeginCheck.
+func (c Check) GetAge() time.Duration { return time.Since(c.startTime) }
+
+// Verify reads and checks the file's bytes. A damaged or missing copy gives ErrCorrupt once, and then ErrStillCorrupt.
+func (s *Store) Verify(key ids.FileKey) (Info, error) { return s.BeginCheck(false).VerifyFile(key) }
+
+// VerifyFile is Store.Verify for one of the request's files.
+func (c Check) VerifyFile(key ids.FileKey) (Info, error) {
+	e, err := c.verifyCopy(key)
 	if err != nil {
 		return Info{}, err
 	}
-	return s.describeEntry(e), nil
+	return c.store.describeEntry(e), nil
 }
 
 // ReadChunk returns the checked bytes of one chunk, which the caller may release. An empty file has one empty chunk.
@@ -56,33 +75,43 @@ func (s *Store) ReadChunk(key ids.FileKey, chunkIndex int) (iobuffer.Shared, Inf
 	return result, s.describeEntry(e), nil
 }
 
-func (s *Store) verifyFile(key ids.FileKey, startTime time.Time) (entry, error) {
+func (c Check) verifyCopy(key ids.FileKey) (entry, error) {
+	s := c.store
 	return s.readCopy(key, func(e entry) error {
-		if e.size <= ChunkSize {
-			return s.readChunkRecord(key, e, 0, func(iobuffer.Shared) {})
+		if c.canReuseCheck(key, e) {
+			return nil
 		}
-		isOverBudget := time.Since(startTime)+time.Duration(e.size)*time.Second/verifyBytesPerSecond > verifyBudget
-		_, err, _ := s.runningChecks.Do(strconv.FormatUint(e.pack.marker, 16), func() (any, error) {
-			return nil, s.verifyChunks(key, e, isOverBudget)
-		})
-		return err
+		readErr, err := s.checkReads.GetResult(context.Background(), e.location, c.minRead, func() error { return s.verifyChunks(key, e) })
+		c.minRead = s.checkReads.GetNextNumber() // A second attempt must read again.
+		return cmp.Or(err, readErr)
 	})
 }
 
-func (s *Store) verifyChunks(key ids.FileKey, e entry, isOverBudget bool) error {
+func (c Check) canReuseCheck(key ids.FileKey, e entry) bool {
+	if !c.mayReuse || e.size <= ChunkSize {
+		return false
+	}
+	recent, isFound := c.store.recentChecks.Get(e.pack)
+	isOverBudget := c.GetAge()+time.Duration(e.size)*time.Second/verifyBytesPerSecond > verifyBudget
+	if !isFound || !isOverBudget && !recent.isSlow || time.Since(recent.checkTime) >= recentCheckAge {
+		return false
+	}
+	info, err := c.store.disk.fs.Stat(c.store.disk.getPackPath(e.pack, key))
+	return err == nil && recent.modificationTime.Equal(info.ModTime()) && info.Size() == getStreamedLength(e.size)
+}
+
+func (s *Store) verifyChunks(key ids.FileKey, e entry) error {
+	if e.size <= ChunkSize {
+		return s.readChunkRecord(key, e, 0, func(iobuffer.Shared) {})
+	}
 	startTime := time.Now()
 	info, err := s.disk.fs.Stat(s.disk.getPackPath(e.pack, key))
+	for chunkIndex := 0; err == nil && chunkIndex < GetChunkCount(e.size); chunkIndex++ {
+		err = s.readChunkRecord(key, e, chunkIndex, func(iobuffer.Shared) {})
+	}
 	if err != nil {
+		s.recentChecks.Remove(e.pack)
 		return err
-	}
-	if check, isFound := s.recentChecks.Get(e.pack); isFound && (isOverBudget || check.isSlow) && time.Since(check.checkTime) < recentCheckAge &&
-		check.modificationTime.Equal(info.ModTime()) && info.Size() == getStreamedLength(e.size) {
-		return nil
-	}
-	for chunkIndex := range GetChunkCount(e.size) {
-		if err := s.readChunkRecord(key, e, chunkIndex, func(iobuffer.Shared) {}); err != nil {
-			return err
-		}
 	}
 	s.recentChecks.Add(e.pack, recentCheck{checkTime: time.Now(), modificationTime: info.ModTime(), isSlow: time.Since(startTime) > slowCheckDuration})
 	return nil

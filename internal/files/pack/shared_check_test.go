@@ -11,13 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"serafin.example/store/test/knownbug"
 )
 
 // Each parallel signer of an envelope verifies all of its documents.
 func TestConcurrentChecksOfASmallFileShareOneRead(t *testing.T) {
-	knownbug.ExpectFailure(t, "GT2", "each check reads the file")
 	synctest.Test(t, func(t *testing.T) {
 		const checkCount = 100
 		var isCounting atomic.Bool

@@ -18,10 +18,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/singleflight"
 
 	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/disk/wal"
 	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/flow/pacing"
@@ -104,7 +104,7 @@ type Store struct {
 	writerSlots    *admission.Budget
 	writebackSlots chan struct{}
 	recentChecks   *lru.Cache[packID, recentCheck]
-	runningChecks  singleflight.Group
+	checkReads     *syncutil.SharedRuns[location, error]
 
 	spaceMonitor spaceMonitor
 	restore      restoreState
@@ -152,6 +152,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 		queue:          &writeQueue{maxBytes: limits.queueBytes},
 		writerSlots:    admission.NewBudget(limits.writerCount, admission.CauseRequestCount, "streamed files"),
 		writebackSlots: make(chan struct{}, writebackCount),
+		checkReads:     syncutil.NewSharedRuns[location, error](recentCheckCount),
 	}
 	s.SetPutGuard(func(_ ids.FileKey, verify func() error) error { return verify() })
 	if s.files, err = newFileCache(d, limits.cachedFileCount); err != nil {

@@ -41,6 +41,14 @@ type response struct {
 	err             error
 }
 
+// WriteInterimResponse implements Exchange.
+func (c *connection) WriteInterimResponse() error {
+	if c.response.err == nil && c.head.IsHTTP11() {
+		c.response.err = c.socket.writeAll([]byte(continueResponse))
+	}
+	return c.response.err
+}
+
 // AddHeader implements Exchange.
 func (c *connection) AddHeader(name, value string) {
 	r := &c.response

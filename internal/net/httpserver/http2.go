@@ -156,6 +156,11 @@ func (e *http2Exchange) stopWatch() {
 	}
 }
 
+func (e *http2Exchange) WriteInterimResponse() error {
+	e.writer.WriteHeader(http.StatusContinue)
+	return e.request.Context().Err()
+}
+
 func (e *http2Exchange) WriteHeader(status int, contentLength int64) {
 	if contentLength >= 0 && status != http.StatusNoContent && status != http.StatusNotModified {
 		e.writer.Header().Set("Content-Length", strconv.FormatInt(contentLength, 10))

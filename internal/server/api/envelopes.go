@@ -73,6 +73,8 @@ func (c *call) getEnvelope() error {
 	if err != nil {
 		return err
 	}
+	c.startInterimResponses()
+	defer c.stopInterimResponses()
 	record, err := c.Store.GetEnvelope(c.ctx, key, options)
 	if err != nil {
 		return err

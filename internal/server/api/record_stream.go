@@ -23,6 +23,7 @@ func (c *call) writeRecord(status int, id ids.EnvelopeID, record storeapi.Record
 			return err
 		}
 	}
+	c.stopInterimResponses()
 	if receipt != nil {
 		c.exchange.AddHeader("Preference-Applied", "return=representation")
 	}

@@ -11,15 +11,12 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
 	"time"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"serafin.example/store/internal/archive/bundle"
 	"serafin.example/store/internal/archive/sitearchive"
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/store/shardhost"
@@ -27,54 +24,16 @@ import (
 
 const (
 	// A check ends if bundleProgressSize bytes take over bundleStallTimeout. The read of the record then gets its files from the peer site.
-	bundleStallTimeout = 2 * time.Second
-	bundleProgressSize = 1 << 20
-	// bundleCheckTimeout is a request's wait for a check, which then continues for its repeat.
-	bundleCheckTimeout = 3 * time.Second
-	// As for a hot file, a check that took over slowCheckDuration is reused for recentCheckAge.
-	slowCheckDuration = time.Second
-	recentCheckAge    = time.Minute
-	recentCheckCount  = 4096
+	bundleStallTimeout     = 2 * time.Second
+	bundleProgressSize     = 1 << 20
+	sharedBundleCheckCount = 4096
 )
 
-// bundleCheck is one pass over the roots of a bundle. Its other fields are set once finished is closed.
-type bundleCheck struct {
-	finished   chan struct{}
-	isIntact   map[ids.Hash]bool
-	expiryTime time.Time
-}
-
-// bundleCheckTable holds the running checks, and the slow ones that have ended.
-type bundleCheckTable struct {
-	mutex  sync.Mutex
-	checks *lru.Cache[ids.Hash, *bundleCheck]
-}
+// bundleCheckTable shares the passes over the roots of a bundle, whose results say by root whether it is intact.
+type bundleCheckTable = syncutil.SharedRuns[ids.Hash, map[ids.Hash]bool]
 
 func newBundleCheckTable() *bundleCheckTable {
-	checks, _ := lru.New[ids.Hash, *bundleCheck](recentCheckCount) // The size is positive.
-	return &bundleCheckTable{checks: checks}
-}
-
-// startCheck returns the check of key that runs or is reusable. Otherwise it starts run, whose result is by root.
-func (t *bundleCheckTable) startCheck(key ids.Hash, run func() (isIntact map[ids.Hash]bool, err error)) *bundleCheck {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if check, isFound := t.checks.Get(key); isFound && (check.expiryTime.IsZero() || time.Now().Before(check.expiryTime)) {
-		return check
-	}
-	check, startTime := &bundleCheck{finished: make(chan struct{})}, time.Now()
-	t.checks.Add(key, check)
-	go func() {
-		defer close(check.finished)
-		isIntact, err := run()
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		check.isIntact, check.expiryTime = isIntact, time.Now().Add(recentCheckAge)
-		if err != nil || time.Since(startTime) <= slowCheckDuration {
-			t.checks.Remove(key)
-		}
-	}()
-	return check
+	return syncutil.NewSharedRuns[ids.Hash, map[ids.Hash]bool](sharedBundleCheckCount)
 }
 
 // newRecordCheck returns the check of the files of an envelope's record. It promotes no file that this site's bundle can deliver.
@@ -92,7 +51,7 @@ func (s *EnvelopeService) newRecordCheck(key ids.EnvelopeKey) fileCheck {
 // verifyFiles returns those of files that it could not read from the envelope's bundle. Of the files that are prefixes
 // of one root, it reads only the longest.
 func (a *archiveReader) verifyFiles(ctx context.Context, envelope ids.EnvelopeKey, files []ids.FileInfo) (unverified []ids.FileInfo, err error) {
-	keys := make([]ids.FileKey, len(files))
+	keys, minCheckNumber := make([]ids.FileKey, len(files)), a.bundleChecks.GetNextNumber()
 	for index, file := range files {
 		keys[index] = file.Key
 	}
@@ -123,18 +82,37 @@ func (a *archiveReader) verifyFiles(ctx context.Context, envelope ids.EnvelopeKe
 	for _, file := range longest {
 		digest.Write(file.location.FileKey)
 	}
-	check := a.bundleChecks.startCheck(ids.Hash(digest.Sum(nil)), func() (map[ids.Hash]bool, error) { return a.verifyRoots(longest) })
-	select {
-	case <-check.finished:
-	case <-time.After(bundleCheckTimeout):
-		return nil, problem.Unavailablef(problem.ReasonFileUnavailable, "the files of envelope %s are still being read from the archive", envelope.GetID())
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+	isIntact, err := a.awaitBundleCheck(ctx, ids.Hash(digest.Sum(nil)), minCheckNumber, longest)
+	if err != nil {
+		return nil, err
 	}
 	return slices.DeleteFunc(files, func(file ids.FileInfo) bool {
 		root, isListed := rootsByFile[file.Key]
-		return isListed && check.isIntact[root]
+		return isListed && isIntact[root]
 	}), nil
+}
+
+// awaitBundleCheck has no timeout, because a check ends if it stalls. Other requests may share the check, so it outlives ctx.
+func (a *archiveReader) awaitBundleCheck(ctx context.Context, key ids.Hash, minNumber syncutil.RunNumber, files []archivedFile) (isIntact map[ids.Hash]bool, err error) {
+	results := make(chan map[ids.Hash]bool, 1)
+	go func() {
+		result, err := a.bundleChecks.GetResult(ctx, key, minNumber, func() map[ids.Hash]bool {
+			result, _ := a.verifyRoots(files) // The roots after a failure count as not intact.
+			return result
+		})
+		if err == nil {
+			results <- result
+		}
+	}()
+	err = watchdog.RunUntimed(ctx, func() error {
+		select {
+		case isIntact = <-results:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	})
+	return isIntact, err
 }
 
 // verifyRoots reads files, which are sorted by their offsets in one bundle, with one request. Damage to one root fails no other.
