@@ -11,17 +11,21 @@ A signature also got `two_site` when only the other site's copies had rotted.
 A call beside the shipment makes the other site read its copies, and fetch those that are damaged. The receipt waits for both.
 The gate was the other option, but a large file would hold up the whole shard there. Other steps attest to no content, and a `void` must not depend on reading 125 GiB; they check only known losses.
 
-Each read of a record reads its large files again, for about 1 s per node, enough for 1 GiB. That budget was 0.3 s before.
+The read of a record relies on no check that began before it, for hot files and for bundles. Its files go in batches of 32 MiB or one file, whose timeout grows by 1 s per MiB, and the request lasts as long as they take.
+Meanwhile the node sends `100 Continue` every 3 s, and ends the check once that fails. The lookup's flag needs cluster version 6.
 
 **Failed attempt.** The first version made the sender of a forwarded signature call the home too. No test noticed, but `serafin bench` at a round trip of 200 ms showed a median of 410 ms instead of 220 ms.
 
-A later trial reused no check, with reads slowed to 3 s per file. Twelve checks of two intact files then took 84 s instead of 20 s, and one failed (one run each, in one process).
-It was not kept, and was not tried on processes with large files.
+A later trial reused no check but kept the fixed timeouts, with reads slowed to 3 s per file. Twelve checks of two intact files then took 84 s instead of 20 s, and one failed (one run each, in one process).
+
+**Rejected.** Answering 503 and keeping the check for the repeat: a `GET` has no identity, so another client would get a check from before its request. Status 102 or 103, which Python's `http.client` takes for the final response.
+Status 200 with leading white space, which cannot become a 503.
 
 **Cost.** One call between the sites and three or four reads of each file per signature. A repeated signature takes one more round trip. The median of a signature was 59 and 63 ms at the two sites, against 55 ms
-(one run each, 100 actions/s, small files, a busy machine). Peak throughput and the read of a large record were not measured.
+(one run each, 100 actions/s, small files, a busy machine). Peak throughput was not measured.
+Each read of a large record takes as long as its files: 0.13 to 0.21 s for 1.2 GiB in memory on three nodes. A client that limits a request's total time, or rejects an unrequested `100 Continue`, cannot read a record whose check outlasts that limit or 3 s.
 
-**Still open.** Files beyond the budget, and one whose last check took over 1 s, rely on a check of the last minute. An envelope can have 125 GiB, which takes two minutes to read at 1 GiB/s. So its first file's check is
-that old when any answer leaves, and the only way to avoid it is to refuse such records for good. The last test below shows it, and is expected to fail.
+**What remains** is [JF1](large-write-reuses-file-checks.md), for writes.
 
-**Tests.** `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestSignatureVerifiesTheFilesAtBothSites`, `TestCheckReadsALargeFileAgain`, `TestRequestBeyondItsBudgetFindsRecentDamage`.
+**Tests.** `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestSignatureVerifiesTheFilesAtBothSites`, `TestCheckReadsALargeFileAgain`, `TestRequestBeyondItsBudgetFindsRecentDamage`,
+`TestCheckInSeveralBatchesCoversEveryFile`, `TestLongCheckOfARecordIsNeverSilentFor4Seconds`, `TestRecordOfAnEvictedEnvelopeTakesOneRequestToTheStore`.

@@ -10,6 +10,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/test/knownbug"
 )
 
 type slowFile struct {
@@ -52,4 +53,17 @@ func TestCheckInSeveralBatchesCoversEveryFile(t *testing.T) {
 	locations, err := node.Resolver.findIntactCopies(c.ctx, infos)
 	require.NoError(t, err)
 	require.Equal(t, infos[3:4], selectFiles(infos, locations, func(found *location) bool { return found.holderCount == 0 }))
+}
+
+// A late transfer can replace the pack, which discards the result of the earlier check.
+func TestWriteBeyondItsBudgetFindsRecentDamage(t *testing.T) {
+	knownbug.AllowFailure(t, "JF1", "an earlier check hides the damage")
+	c := newTestCluster(t, 3)
+	node, file := c.getNode(ids.SiteA, 1), c.newFile(largeSize)
+	c.uploadToOneSite(node, file)
+	c.corruptSilently(ids.SiteA, file)
+	check := node.packs.BeginCheck(true)
+	time.Sleep(time.Second) // The request reads the envelope's other files.
+	_, err := node.Local.verifyLocal(file.Key, check)
+	require.Error(t, err, "an earlier check hides the damage")
 }
