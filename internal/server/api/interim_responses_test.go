@@ -27,7 +27,8 @@ func (f *fixture) readEnvelopeWithDelay(ctx context.Context, wait func(context.C
 	if err != nil {
 		return 0, nil
 	}
-	return f.readResponse(response).status, interimStatuses
+	defer response.Body.Close()
+	return response.StatusCode, interimStatuses
 }
 
 func sleepUntimed(ctx context.Context, duration time.Duration) error {
