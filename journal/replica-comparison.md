@@ -26,8 +26,8 @@ The first idea was a majority vote. But a leader answers clients and ships its l
 seals other than those already shown. So a follower that differs always stops, and if both do, the group is rebuilt from the leader's replica and the
 peer. A replica that has not led since its last match is quarantined but not merged, since it may hold a step whose rejection a client has seen.
 
-The entries that a leader applies in its last 100 ms may reach the followers without a digest. [Predictions](bugs/divergence-at-a-transfer.md#ci25b-predictions) and the running hash between the sites cover them if they
-were `two_site`. A detached leader [waits for a quorum's digests](bugs/divergence-at-a-transfer.md) before it answers. A former leader that differs from its successor when it returns is merged like any other copy.
+The entries that a leader applies in its last 100 ms may reach the followers without a digest. Nobody has seen their steps: a leader [waits for a quorum's digests](bugs/divergence-at-a-transfer.md)
+before it ships them, and while it is detached before it answers. A former leader that differs from its successor when it returns is merged like any other copy.
 
 A change to the bytes that a command writes must now wait for a cluster version, even if older programs would ignore it.
 

@@ -72,8 +72,6 @@ type process struct {
 	quarantinedCopyCount atomic.Int64
 	// firstDivergedCount is the command count from which this process has another digest, or 0.
 	firstDivergedCount atomic.Int64
-	// detectsDivergence makes HasDiverged report that digest.
-	detectsDivergence atomic.Bool
 	// hasServed is set once a state machine of this process has become a leader.
 	hasServed atomic.Bool
 	// crashImage is the disk as the crash left it.

@@ -23,8 +23,6 @@ const recentDigestCount = 32
 type DigestSource interface {
 	// GetDigest returns a hash of the effects of all commands so far, or 0 to skip the comparison.
 	GetDigest() uint64
-	// HasDiverged reports whether any command so far had another result than its proposer stated in it.
-	HasDiverged() bool
 }
 
 // stateDigest describes the state after one entry. A value of 0 means that it is unknown.
@@ -115,7 +113,7 @@ func (g *Group) recordDigest() {
 	if g.isServing {
 		g.digests.ledIndex = applied.Index
 	}
-	if g.digests.addOwnDigest(stateDigest{applied.Index, applied.Term, source.GetDigest()}) || source.HasDiverged() {
+	if g.digests.addOwnDigest(stateDigest{applied.Index, applied.Term, source.GetDigest()}) {
 		g.stopDivergedReplica()
 	}
 }

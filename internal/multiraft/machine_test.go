@@ -141,10 +141,6 @@ func (m *listMachine) GetDigest() uint64 {
 	return digest
 }
 
-func (m *listMachine) HasDiverged() bool {
-	return m.process.detectsDivergence.Load() && m.GetDigest() != uint64(m.commandCount)
-}
-
 func (m *listMachine) Flush() { m.updateHistory(func(*history) {}) }
 
 func (m *listMachine) Close() {

@@ -100,30 +100,6 @@ func TestCandidateThatDiffersFromAConfirmedStateNeverServes(t *testing.T) {
 	})
 }
 
-// No replica receives a digest, and node2 is the only candidate.
-func TestCandidateThatDetectsItsDivergenceNeverServes(t *testing.T) {
-	runWithEachVoterCount(t, func(t *testing.T, c *cluster, _ []ids.NodeID) {
-		c.divergeAtNextCommand(node2)
-		c.getProcess(node2).detectsDivergence.Store(true)
-		c.setFilter(func(from, _ ids.NodeID, message *WireMessage) bool {
-			message.setDigest(stateDigest{})
-			return from == node2 || message.getRaftType() != raftpb.MsgPreVote
-		})
-		require.True(t, <-c.startProposal(node1, 0, c.newCommand(0)))
-		waitUntil(t, "node2 has the command", func() bool { return c.getLastIndex(node2) >= c.getLastIndex(node1) })
-		c.stopNode(node1)
-		c.setDown(node1, true)
-		c.requireStopWithoutServing(node2)
-
-		restarted := c.openNode(node2, c.stopNode(node2))
-		restarted.firstDivergedCount.Store(-1) // The restored state has diverged, whatever writes the crash has lost.
-		restarted.detectsDivergence.Store(true)
-		c.startHost(node2, restarted)
-		waitUntil(t, "the restarted replica stops", func() bool { return c.getGroup(node2, 0).GetQuarantineReason() != "" })
-		require.False(t, restarted.hasServed.Load())
-	})
-}
-
 func (c *cluster) requireStopWithoutServing(node ids.NodeID) {
 	c.tb.Helper()
 	hasServed := &c.getProcess(node).hasServed

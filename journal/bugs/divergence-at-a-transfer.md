@@ -1,6 +1,6 @@
 # CI25: a diverged leader that loses its leadership forks envelopes
 
-**Found by** `TestProgramWithAnotherRuleLosesNoSingleSiteStep`, once, on `1e27a8a` at a load average over 300. **Fixed** for every result of a detached shard, and by [predictions](#ci25b-predictions) for the steps of an attached one.
+**Found by** `TestProgramWithAnotherRuleLosesNoSingleSiteStep`, once, on `1e27a8a` at a load average over 300. **Fixed** for every result of a detached shard, and by [an echo before each shipment](#ci25b-an-echo-before-each-shipment) for the steps of an attached one.
 
 **How it showed.** Node a1 ran a program that computes other hashes for views, and site b was down. a1 acknowledged views, and 20 ms later a3 served its own version 3 of those envelopes.
 The checker reported 15 violations of `one_order`. a1's replicas were then quarantined as those of a former leader and merged, which opened forks. No step was lost.
@@ -38,7 +38,7 @@ One weakness: `hasServed` was not reset after the setup, so a follower that led 
 
 **While a shard is detached, a result leaves its leader only once a quorum has computed the same digest.** `Group.ConfirmState` sends heartbeats with the commit index and the digest, and a follower
 echoes the digest after its apply. Receipts, repeats, reads, rejections, lists and feed pages wait for that. So do shipments, express copies and a seeding, because the returning peer shows their steps too.
-All results of one state share a confirmation, so a read of an unchanged shard adds none. An attached shard waits only with the rejection of a proposed request, which no peer confirms.
+All results of one state share a confirmation, so a read of an unchanged shard adds none. An attached shard waits with its shipments, and with the rejection of a proposed request, which no peer confirms.
 
 Three more parts were needed:
 
@@ -55,39 +55,33 @@ Below cluster version 5 a ReadIndex replaces the echo. A quorum has then receive
 | Followers answer every ReadIndex only after they compare | Each `two_site` read would wait for a follower's apply. |
 | Delete the deferral of `MsgTimeoutNow` | Tried, and the tests passed. But both cases of the next section would then follow a mere transfer too. |
 | A digest in the next command | It costs an fsync per answer, where an echo costs none. |
-| Confirm before each shipment of an attached shard too | It closes CI25b, at a local round trip and three messages per follower for each `two_site` step. |
 
 **Tests.** In a scratch process test, site b was down and a1, with the other rule, was killed during a series of views. It had violations of `one_order` in 3 of 4 runs without the wait, and in 0 of 4 with it.
 `state_confirmation_test.go` in `multiraft`, with 3, 4 and 5 voters, and in `shard` has the deterministic tests. Removing the quorum, the vote's digest, the check of the term or the shard's wait failed its tests in 3 of 3 runs each.
 The added latency was not measured.
 
-## CI25b: predictions
+## CI25b: an echo before each shipment
 
 An attached leader shipped and answered without an echo. If its successor has computed another step, the peer's running hash refutes that step, and the group is seeded from the peer.
 But a successor that never reached the peer would detach, get a grant and show its own step. That needs a divergence, a failure of the leader within 100 ms and an outage at once. It was found by reading.
 
-**Rule.** The evidence is in the Raft entry, which every successor has. Each `Append` has a hash of the step's inputs and 8 bytes of the step's hash. That states the result of a pure function, so it is
-true whatever applies in between, and cannot stop a healthy replica of a healthy leader. A replica that contradicts it sets `Header.has_diverged`, which survives a restart, and stops.
-The leader ships at once only if each request became its predicted step and the log gained nothing else. Otherwise, and at the start of its leadership, shipments wait for `ConfirmState`.
-The prediction replaces `addSeal`, and the sender's count of deferred shipments is deleted.
+**Fix.** Every shipment with records waits for `ConfirmState`. A `two_site` step is final only through the peer's confirmation, so a quorum has computed it, and a candidate with another state stops before it serves.
+
+**Tests.** `TestFollowerWithOtherInputsLacksNoAcknowledgedTwoSiteStep` and `TestStateIsConfirmedBeforeEachShipment` fail without the wait. No process test combines the three faults.
+
+**Cost.** One round trip inside the site for each step, without a sync: `TestRequestsWaitForFewLocalHopsInSeries` counts 2 more hops for every write, and none for a read. Steps that apply together share it.
+The echo involves the standby followers too: with five replicas a lone view takes 31 Raft messages instead of under 19.
+A leader of release 0.3 still ships at once during an upgrade, and newer followers ignore its predictions.
+
+### CI25b: predictions
+
+Release 0.3 saved that round trip with *predictions*: each `Append` had a hash of the step's inputs and of its result, and a replica with the same inputs and another result stopped.
+That missed a follower that wrongly finds a repeat, another home or other inputs, because each of those also occurs without a fault. They are deleted.
 
 | Other option | Why not |
 | --- | --- |
 | Append a step only if it has the predicted hash | A diverged successor would silently lack an acknowledged step. |
-| An unconditional prediction | Two commands are in flight, and a `Takeover` or a repeat in the first changes the second. |
-| Chain the predictions of one envelope | It needs a speculative copy of the state, to save one local round trip for concurrent actions on one envelope. |
-| The leader reuses its predicted step | The prediction without the seal, which existed, is 2.7% of the CPU profile of `BenchmarkPairAction` and `BenchmarkPairBulkRow`, which have no Raft, network or disk. Followers build a step once. |
 | A successor waits for the peer before it detaches | One machine may fail during an outage, and signing must continue. |
-
-**Tests.** `prediction_test.go` corrupts one replica's cached envelope, limits or cluster id, in a group that exchanges no digests. Without the rule, all 4 cases left a running replica that lacked an
-acknowledged `two_site` step, and the diverged candidate of `TestCandidateThatDetectsItsDivergenceNeverServes` served with 3, 4 and 5 voters. The simulation fails if any replica contradicts a prediction.
-No process test combines the three faults.
-
-## What remains
-
-A prediction covers the rules of an envelope, its id and its hash. It does not cover a follower that wrongly finds a repeat, another home or other inputs, because each of those also occurs
-without a fault. Only the digest finds that. With the two further faults it is an assumption in `docs/guarantees.md`; a confirmation before every shipment would remove it.
+| An echo at the mirror too | A mirror computes no step. It checks the running hash and the chain of the bytes that it gets, and keeps a step that does not fit as a fork. This was read, not run. |
 
 A diverged leader that has failed is merged when it returns. Its unacknowledged steps look final in its replica, so they can open a fork although no client has seen them.
-
-`TestFollowerWithOtherInputsLacksNoAcknowledgedTwoSiteStep` shows the rest of CI25b, and is expected to fail: a follower with a corrupted cache lacks a `two_site` step, and keeps running.

@@ -22,6 +22,8 @@ const (
 	fileCheckLifetime = time.Second
 	hopNodeCount      = 7
 	hopSampleCount    = 2 * hopNodeCount
+	// echoHopCount is the round trip in which a follower echoes the state hash before a step is shipped.
+	echoHopCount = 2
 )
 
 // assertHopCount sends newAttempt(index) to each node of site in turn, and counts the messages inside the sites for which
@@ -56,16 +58,16 @@ func TestRequestsWaitForFewLocalHopsInSeries(t *testing.T) {
 		s.SendConcurrently("b", 6*hopSampleCount, newCreate) // opens the connections
 		created := s.SendConcurrently("a", 6*hopSampleCount, newCreate)
 		s.ApplyFaults("delay a a "+hopDelay.String(), "delay b b "+hopDelay.String())
-		assertHopCount(t, s, "create", "a", 8, newCreate)
+		assertHopCount(t, s, "create", "a", 8+echoHopCount, newCreate)
 		for siteIndex, site := range []string{"a", "b"} {
 			getID := func(group, index int) string { return created[(3*siteIndex+group)*hopSampleCount+index].EnvelopeID }
-			assertHopCount(t, s, "view", site, 6, func(index int) scenario.AttemptFunc { return s.NewAction(getID(0, index), client.StepView) })
+			assertHopCount(t, s, "view", site, 6+echoHopCount, func(index int) scenario.AttemptFunc { return s.NewAction(getID(0, index), client.StepView) })
 			assertHopCount(t, s, "read", site, 8, func(index int) scenario.AttemptFunc { return s.NewRead(getID(0, index)) })
-			assertHopCount(t, s, "sign", site, 8, func(index int) scenario.AttemptFunc { return newSignature(s, getID(1, index), "p1", "") })
-			assertHopCount(t, s, "sign by hash", site, 8, func(index int) scenario.AttemptFunc { return newSignature(s, getID(2, index), "p1", site) })
+			assertHopCount(t, s, "sign", site, 8+echoHopCount, func(index int) scenario.AttemptFunc { return newSignature(s, getID(1, index), "p1", "") })
+			assertHopCount(t, s, "sign by hash", site, 8+echoHopCount, func(index int) scenario.AttemptFunc { return newSignature(s, getID(2, index), "p1", site) })
 			time.Sleep(fileCheckLifetime)
-			assertHopCount(t, s, "seal", site, 8, func(index int) scenario.AttemptFunc { return newSignature(s, getID(1, index), "p2", "") })
-			assertHopCount(t, s, "seal by hash", site, 10, func(index int) scenario.AttemptFunc { return newSignature(s, getID(2, index), "p2", site) })
+			assertHopCount(t, s, "seal", site, 8+echoHopCount, func(index int) scenario.AttemptFunc { return newSignature(s, getID(1, index), "p2", "") })
+			assertHopCount(t, s, "seal by hash", site, 10+echoHopCount, func(index int) scenario.AttemptFunc { return newSignature(s, getID(2, index), "p2", site) })
 		}
 		s.CheckHistory()
 	}, withOneShard, scenario.WithoutCleanup, func(options *testcluster.Options) { options.NodesPerSite = hopNodeCount })

@@ -115,7 +115,6 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 		return protocol.IsDetached
 	}
 	key := ids.EnvelopeKey(requested.EnvelopeKey)
-	predicted := m.verifyPrediction(requested, timeUnixMicro)
 	decision := m.decideWrite(key, requested.Request, requested.CheckedVersion)
 	if decision.verdict != verdictAppend || requested.MustNotSeal && decision.history.state.IsCompletedBy(requested.Request) {
 		return false
@@ -127,18 +126,13 @@ func (m *machine) applyAppend(requested *Append, timeUnixMicro int64) (isAppende
 	if target == nil {
 		target = m.histories.addEmptyHistory(m.newEnvelopeKey(key), requested.Request.IsBulk)
 	}
-	switch {
-	case predicted != nil:
-		m.outcome.predictedStepCount++
-		m.appendStep(target, requested, predicted)
-	case isAfterExpiry(target, requested.Request, timeUnixMicro):
+	if isAfterExpiry(target, requested.Request, timeUnixMicro) {
 		// The action is too late. The leader rejects it once this step is final.
 		expiry := &Append{EnvelopeKey: requested.EnvelopeKey, Request: envelope.NewExpireRequest()}
 		m.appendStep(target, expiry, m.buildUnsealedStep(target, expiry.Request, timeUnixMicro))
 		return false
-	default:
-		m.appendStep(target, requested, m.buildUnsealedStep(target, requested.Request, timeUnixMicro))
 	}
+	m.appendStep(target, requested, m.buildUnsealedStep(target, requested.Request, timeUnixMicro))
 	return true
 }
 
@@ -170,6 +164,25 @@ func (m *machine) appendStep(target *history, requested *Append, step *envelope.
 
 func (m *machine) buildUnsealedStep(target *history, request *envelope.Request, timeUnixMicro int64) *envelope.Step {
 	return target.state.BuildUnsealedStep(target.key.GetID(), m.completeRequest(target, request), m.options.Site, timeUnixMicro)
+}
+
+// addSeal adds to requested the seal of the step that it would become in the current state, unless the envelope rejects it.
+func (m *machine) addSeal(command *Command, requested *Append) {
+	sealer := m.options.Sealer.SelectKey(command.SealKeyId)
+	if sealer == nil || requested.Request == nil || requested.IsPurge {
+		return
+	}
+	key, target := ids.EnvelopeKey(requested.EnvelopeKey), &history{}
+	if isCreate(requested.Request) {
+		target.key = m.newEnvelopeKey(key)
+	} else {
+		target = m.histories.getCompactHistory(key)
+	}
+	if m.checkAction(target, requested.Request) == nil && !isAfterExpiry(target, requested.Request, command.TimeUnixMicro) {
+		step := m.buildUnsealedStep(target, requested.Request, command.TimeUnixMicro)
+		sealer.SealStep(target.key.GetID(), step)
+		requested.Seal, requested.SealedHash = step.Seal, step.Hash
+	}
 }
 
 // sealStep takes the leader's seal if it is for this step, because a signature costs more than the rest of an envelope.

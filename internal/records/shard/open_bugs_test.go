@@ -11,21 +11,6 @@ import (
 	"serafin.example/store/test/knownbug"
 )
 
-// The follower has other inputs than the prediction, so it does not compare its result. If the leader now fails
-// during an outage of the peer site, that follower can be elected.
-func TestFollowerWithOtherInputsLacksNoAcknowledgedTwoSiteStep(t *testing.T) {
-	knownbug.ExpectFailure(t, "CI25b", "a running replica lacks the acknowledged step")
-	group := newSitePair(t).groups[ids.SiteA]
-	submitCreate(t, group, 0)
-	follower := group.replicas[1]
-	getFirstEnvelope(follower.machine).truncateSteps(0)
-	group.defersConfirmations = true
-	reply := group.startCall(decodeCall(encodeWriteCall(newLifecycleAppend(0, 1))))()
-	isAcknowledged := reply != nil && reply.Results[0].Receipt.GetIsTwoSite()
-	hasStep := readHistory(follower.machine.storage, ids.EnvelopeKey(newLifecycleAppend(0, 0).EnvelopeKey)).getVersion() == 2
-	require.True(t, !isAcknowledged || hasStep || follower.HasDiverged(), "a running replica lacks the acknowledged step")
-}
-
 // The event loop makes this call once per owed record, and an envelope has one record per step with files.
 func TestStatusOfAnOwedEnvelopeIsReadWithoutItsHistory(t *testing.T) {
 	knownbug.ExpectFailure(t, "GT1", "the scan visits the whole history")

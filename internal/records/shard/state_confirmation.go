@@ -5,9 +5,9 @@ import (
 	"serafin.example/store/internal/base/problem"
 )
 
-// A faulty leader can compute other results from a command than its followers, one of which may succeed it. While
-// the shard is attached, predictions keep that successor from serving other steps. While it is detached, no
-// result leaves the leader until a quorum has computed the same state. See journal/bugs/divergence-at-a-transfer.md.
+// A faulty leader can compute other results from a command than its followers, one of which may succeed it. So no
+// log record leaves the leader until a quorum has computed the same state, and while the shard is detached no other
+// result does. See journal/bugs/divergence-at-a-transfer.md.
 
 // stateConfirmer runs tasks in order, each once a quorum has computed the leader's state as of its arrival.
 type stateConfirmer struct {
@@ -15,8 +15,6 @@ type stateConfirmer struct {
 	machine   *machine
 	// latest is the last confirmation that was requested, or nil.
 	latest *stateConfirmation
-	// hasUnpredictedState is set by the start of leadership, and by each outcome that was not predicted.
-	hasUnpredictedState bool
 }
 
 type stateConfirmation struct {
@@ -39,14 +37,6 @@ func (c *stateConfirmer) runWhenConfirmed(task func()) {
 	} else {
 		// Older programs echo no digest, but they compare that of each heartbeat.
 		c.consensus.ConfirmLeadership(requested.runTasks)
-	}
-}
-
-// confirmUnpredictedState must precede the shipments of each flush, which then wait for the confirmation.
-func (c *stateConfirmer) confirmUnpredictedState() {
-	if c.hasUnpredictedState && c.machine.isVersionActive(clusterversion.ExtendedRules) {
-		c.hasUnpredictedState = false
-		c.runWhenConfirmed(func() {})
 	}
 }
 
@@ -113,18 +103,14 @@ func (s *operationScheduler) needsConfirmedState(o *operation, result *Result) b
 	return s.protocol.IsDetached || result.Problem != nil && o.hasBeenProposed
 }
 
-// callWithShipment keeps the shipments in order, also across a Resync.
+// callWithShipment keeps the shipments in order. The peer's confirmation of a record therefore implies a quorum's echo.
 func (s *logSender) callWithShipment(shipment *Shipment, done func(*Reply, error)) {
-	if !s.protocol.IsDetached && !s.states.isWaiting() {
-		s.peer.callPeer(&Call{Shipment: shipment}, done)
-		return
-	}
 	sendCall := func() {
 		if !s.isStopped {
 			s.peer.callPeer(&Call{Shipment: shipment}, done)
 		}
 	}
-	if s.protocol.IsDetached {
+	if s.protocol.IsDetached || len(shipment.Records) > 0 {
 		s.states.runWhenConfirmed(sendCall)
 	} else {
 		s.states.runAfterEarlierTasks(sendCall)

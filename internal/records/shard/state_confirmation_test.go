@@ -98,15 +98,15 @@ func TestReturnedPeerReceivesOnlyConfirmedSteps(t *testing.T) {
 	require.Equal(t, group.replicas[0].machine.header.Protocol.LogPosition, peerState.header.Protocol.MirrorPosition)
 }
 
-func TestTwoSiteStepNeedsNoStateConfirmation(t *testing.T) {
+func TestTwoSiteStepNeedsOneStateConfirmation(t *testing.T) {
 	pair := newSitePair(t)
-	for _, group := range pair.groups {
-		group.defersConfirmations = true
-	}
-	for stepIndex, group := range pair.groups {
-		require.True(t, pair.submitCall(group.site, encodeWriteCall(newLifecycleAppend(0, stepIndex)))[0].Receipt.GetIsTwoSite())
-	}
-	for _, group := range pair.groups {
-		require.Empty(t, group.deferredConfirmations)
-	}
+	home, mirror := pair.groups[ids.SiteA], pair.groups[ids.SiteB]
+	home.defersConfirmations, mirror.defersConfirmations = true, true
+	getReply := home.startCall(decodeCall(encodeWriteCall(newLifecycleAppend(0, 0))))
+	require.Len(t, home.deferredConfirmations, 1)
+	home.postEvent(home.deferredConfirmations[0])
+	pair.runEvents()
+	require.True(t, getReply().Results[0].Receipt.GetIsTwoSite())
+	require.Len(t, home.deferredConfirmations, 1)
+	require.Empty(t, mirror.deferredConfirmations)
 }

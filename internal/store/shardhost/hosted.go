@@ -71,9 +71,6 @@ func (r *hostedReplica) Apply(batch *pebble.Batch, command []byte) {
 // GetDigest implements multiraft.DigestSource.
 func (r *hostedReplica) GetDigest() uint64 { return r.replica.GetDigest() }
 
-// HasDiverged implements multiraft.DigestSource.
-func (r *hostedReplica) HasDiverged() bool { return r.replica.HasDiverged() }
-
 func (r *hostedReplica) SetLeader(isLeader bool) {
 	r.references.invalidateToken()
 	r.replica.SetLeader(isLeader)

@@ -109,9 +109,6 @@ func (g *group) findLeader() *process {
 
 // recordApply compares a replica's storage with that of the first replica that applied the entry.
 func (g *group) recordApply(p *process, entry *logEntry, batch memoryBatch) {
-	if p.replica.HasDiverged() {
-		g.failCheck("equal replicas", "%s has contradicted a prediction in entry %d", p, p.appliedCount)
-	}
 	if p.appliedCount <= g.view.appliedCount {
 		if p.storage.digest != entry.digest {
 			g.failCheck("equal replicas", "the storage of %s differs from that of another replica after entry %d", p, p.appliedCount)
