@@ -22,7 +22,7 @@ type Event struct {
 	// ID is the same at both sites and in every delivery.
 	ID         string `json:"id"`
 	EnvelopeID string `json:"envelope_id"`
-	// Version rises by 1 with each event of an envelope, including its purge.
+	// Version rises by 1 with each event of an envelope, including its purge, except one of StepDuplicate.
 	Version int      `json:"version"`
 	Type    StepType `json:"type"`
 	// Status is the envelope's status after the step.
@@ -36,7 +36,7 @@ type Event struct {
 	ExternalID      string   `json:"external_id,omitzero"`
 	// BulkSendID is set for a row of a bulk send.
 	BulkSendID string `json:"bulk_send_id,omitzero"`
-	// DuplicateOf is set on a create if another envelope has its idempotency key, and is the id of that envelope.
+	// DuplicateOf is set on a create or a StepDuplicate if another envelope has the same idempotency key, and is the id of that envelope.
 	DuplicateOf string `json:"duplicate_of,omitzero"`
 }
 

@@ -96,7 +96,7 @@ const (
 // StepType is the type of a step or an action.
 type StepType string
 
-// The types of step. All but StepCreate, StepExpire and StepPurge are actions.
+// The types of step. All but StepCreate, StepExpire, StepPurge and StepDuplicate are actions.
 const (
 	StepCreate   StepType = "create"
 	StepView     StepType = "view"
@@ -110,6 +110,9 @@ const (
 	StepExpire StepType = "expire"
 	// StepPurge occurs only in the change feed.
 	StepPurge StepType = "purge"
+	// StepDuplicate occurs only in the change feed. It has the Event.DuplicateOf that a delivered create may have lacked,
+	// and the version and status of the envelope's previous event.
+	StepDuplicate StepType = "duplicate"
 )
 
 // Party is a participant of an envelope.

@@ -120,6 +120,26 @@ func (r ReplicaReader) Scan(start, end []byte, visit func(key, value []byte) boo
 // ScanCommands visits the logged commands after the applied index in order, until visit returns false.
 // Any of them may have been committed. It stops with an error at a missing entry. visit may retain command.
 func (r ReplicaReader) ScanCommands(visit func(command []byte) bool) error {
+	return r.scanIndexedCommands(func(_ uint64, command []byte) bool { return visit(command) })
+}
+
+// CountCommittedCommands returns how many of the first commands of ScanCommands the stored commit index covers.
+// Damage, which ScanCommands reports, only lowers the count.
+func (r ReplicaReader) CountCommittedCommands() (count int) {
+	var hardState StoredHardState
+	if r.scan.readRecord(r.keys.hardState, &hardState) != nil {
+		return 0
+	}
+	_ = r.scanIndexedCommands(func(index uint64, _ []byte) bool {
+		if index <= hardState.Commit {
+			count++
+		}
+		return index < hardState.Commit
+	})
+	return count
+}
+
+func (r ReplicaReader) scanIndexedCommands(visit func(index uint64, command []byte) bool) error {
 	var applied AppliedState
 	appliedErr := r.scan.readRecord(r.keys.applied, &applied)
 	nextIndex := applied.Index + 1
@@ -131,7 +151,7 @@ func (r ReplicaReader) ScanCommands(visit func(command []byte) bool) error {
 			entryErr = fmt.Errorf("log entry %d is missing from the disk", nextIndex)
 		}
 		nextIndex++
-		return entryErr == nil && (raftpb.EntryType(entry.Type) != raftpb.EntryNormal || entry.Data == nil || visit(entry.Data))
+		return entryErr == nil && (raftpb.EntryType(entry.Type) != raftpb.EntryNormal || entry.Data == nil || visit(index, entry.Data))
 	})
 	return errors.Join(appliedErr, scanErr, entryErr)
 }

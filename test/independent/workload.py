@@ -38,6 +38,9 @@ class FeedConsumer:
             envelope = model.get_envelope(event["envelope_id"])
             model.require_condition(event["id"] not in self.event_ids or model.loss_intervals, "event_repeated", event, reply.node, reply.start)
             self.event_ids.add(event["id"])
+            if event["type"] == "duplicate":
+                model.require_condition("duplicate_of" in event and event["version"] <= self.versions[envelope.id], "invalid_duplicate_event", event)
+                continue
             if event["type"] == "purge":
                 self.purged_ids.add(envelope.id)
                 model.observe_purge(envelope, reply)

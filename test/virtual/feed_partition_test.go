@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,6 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/dev/history"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 )
 
@@ -17,14 +17,15 @@ import (
 type feedConsumer struct {
 	scenario *scenario.Scenario
 	cursor   string
+	limit    int
 	events   []client.Event
 }
 
-// readToEnd reads the feed at site until a page is empty, and returns the error of the last request.
+// readToEnd reads the feed at site until a page is empty and keeps the cursor, and returns the error of the last request.
 func (c *feedConsumer) readToEnd(t *testing.T, site string) error {
 	for {
-		page, err := c.scenario.NewSiteClient(site).ReadEvents(t.Context(), client.EventQuery{Cursor: c.cursor, Wait: 2 * time.Second})
-		if err != nil || len(page.Events) == 0 {
+		page, err := c.scenario.NewSiteClient(site).ReadEvents(t.Context(), client.EventQuery{Cursor: c.cursor, Limit: c.limit, Wait: 2 * time.Second})
+		if err != nil || len(page.Events) == 0 && page.Cursor == c.cursor {
 			return err
 		}
 		c.cursor, c.events = page.Cursor, append(c.events, page.Events...)
@@ -35,20 +36,31 @@ func (c *feedConsumer) hasEvent(envelopeID string) bool {
 	return slices.ContainsFunc(c.events, func(event client.Event) bool { return event.EnvelopeID == envelopeID })
 }
 
+func (c *feedConsumer) listEvents(stepType client.StepType) []client.Event {
+	return slices.DeleteFunc(slices.Clone(c.events), func(event client.Event) bool { return event.Type != stepType })
+}
+
+// requireCompleteFeed reads to the end at both sites, and compares each envelope's steps with those of a new chain.
+func (c *feedConsumer) requireCompleteFeed(t *testing.T) {
+	groupEventIDs := func(consumer *feedConsumer) map[string][]string {
+		for _, site := range bothSites {
+			require.NoError(t, consumer.readToEnd(t, site))
+		}
+		eventIDs := map[string][]string{}
+		for _, event := range consumer.events {
+			if event.Type != client.StepDuplicate {
+				eventIDs[event.EnvelopeID] = append(eventIDs[event.EnvelopeID], event.ID)
+			}
+		}
+		return eventIDs
+	}
+	require.Equal(t, groupEventIDs(&feedConsumer{scenario: c.scenario}), groupEventIDs(c))
+}
+
 func TestFeedReportsADuplicateToAConsumerThatChangesSite(t *testing.T) {
-	const message = "no event has duplicate_of"
-	t.Run("stays at site b", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "GH2", message)
-		checkDuplicateReport(t, "b")
-	})
-	t.Run("returns to site a", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "GK2", message)
-		checkDuplicateReport(t, "a")
-	})
-	t.Run("alternates", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "GC6", message)
-		checkDuplicateReport(t, "a", "b", "a")
-	})
+	t.Run("stays at site b", func(t *testing.T) { checkDuplicateReport(t, "b") })
+	t.Run("returns to site a", func(t *testing.T) { checkDuplicateReport(t, "a") })
+	t.Run("alternates", func(t *testing.T) { checkDuplicateReport(t, "a", "b", "a") })
 }
 
 // checkDuplicateReport reads each create at its origin during a cut, and then the rest of the feed at finalSites.
@@ -73,11 +85,11 @@ func checkDuplicateReport(t *testing.T, finalSites ...string) {
 		}
 		require.True(t, slices.ContainsFunc(consumer.events, func(event client.Event) bool { return slices.Contains(envelopeIDs, event.DuplicateOf) }),
 			"no event has duplicate_of")
+		require.Len(t, consumer.listEvents(client.StepDuplicate), 1)
 	}, useOneShard)
 }
 
 func TestIsolatedSiteDeliversNewEnvelopesAfterAnUndecidedStep(t *testing.T) {
-	knownbug.ExpectFailure(t, "GK3", "the feed lacks the acknowledged create")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		sharedID, consumer := s.CreateEnvelope("a"), &feedConsumer{scenario: s}
 		require.NoError(t, consumer.readToEnd(t, "a"))
@@ -86,5 +98,64 @@ func TestIsolatedSiteDeliversNewEnvelopesAfterAnUndecidedStep(t *testing.T) {
 		privateID := s.CreateEnvelope("a")
 		err := consumer.readToEnd(t, "a")
 		require.True(t, consumer.hasEvent(privateID), "the feed lacks the acknowledged create: %v", err)
+	}, useOneShard)
+}
+
+func TestCursorDeliversEachStepOnceAfterItPassedUndecidedOnes(t *testing.T) {
+	for name, witnessFault := range map[string]string{"a takeover voids them": "cut a witness", "they stay": "cut b witness"} {
+		for _, limit := range []int{1, 100} {
+			t.Run(fmt.Sprintf("%s, limit %d", name, limit), func(t *testing.T) {
+				scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+					sharedID, consumer := s.CreateEnvelope("a"), &feedConsumer{scenario: s, limit: limit}
+					s.InjectFaults("cut a witness", witnessFault, "cut a b")
+					firstView := startAttempt(s, "a", s.NewAction(sharedID, client.StepView))
+					time.Sleep(50 * time.Millisecond)
+					keptCreate := s.NewCreate(history.NewFile(scenario.SmallFileSize))
+					keptAttempt := startAttempt(s, "a", keptCreate)
+					require.False(t, s.SendOnce("a", s.NewAction(sharedID, client.StepView)).IsSuccess())
+					<-firstView
+					<-keptAttempt
+					keptID, privateID := s.WaitForSuccess("a", keptCreate).EnvelopeID, s.CreateEnvelope("a")
+					s.ViewEnvelope("a", privateID)
+					require.NoError(t, consumer.readToEnd(t, "a"))
+					require.True(t, consumer.hasEvent(keptID) && consumer.hasEvent(privateID))
+					require.Len(t, consumer.events, 4)
+					s.CreateEnvelope("b")
+					require.NoError(t, consumer.readToEnd(t, "b"))
+					s.InjectFaults("heal")
+					s.WaitUntilHealthy()
+					for _, id := range []string{sharedID, keptID, privateID} {
+						s.ViewEnvelope("b", id)
+					}
+					consumer.requireCompleteFeed(t)
+					require.Empty(t, consumer.listEvents(client.StepDuplicate))
+				}, useOneShard)
+			})
+		}
+	}
+}
+
+func TestCursorSkipsOnlyTheRecoveredStepsThatItHasDelivered(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		id, consumer := s.CreateEnvelope("a"), &feedConsumer{scenario: s, limit: 1}
+		s.InjectFaults("kill b")
+		create := s.NewCreate(history.NewFile(scenario.SmallFileSize))
+		lostID := s.WaitForSuccess("a", create).EnvelopeID
+		for range 3 {
+			time.Sleep(time.Second)
+			s.ViewEnvelope("a", id)
+		}
+		require.NoError(t, consumer.readToEnd(t, "a"))
+		s.ViewEnvelope("a", id)
+		s.InjectFaults("kill a", "unmount a", "start a", "start b")
+		time.Sleep(unaidedRecoveryTimeout)
+		s.WaitUntil("site a is recovered", func() error { return recoverSiteA(t, s, false, true) })
+		require.NotEqual(t, lostID, s.WaitForSuccess("b", create).EnvelopeID)
+		require.NoError(t, consumer.readToEnd(t, "b"))
+		s.InjectFaults("remount a1", "start a1")
+		time.Sleep(unaidedRecoveryTimeout)
+		require.Equal(t, 5, s.WaitForSuccess("a", s.NewRead(id)).Result.Version)
+		consumer.requireCompleteFeed(t)
+		require.Len(t, consumer.listEvents(client.StepDuplicate), 1)
 	}, useOneShard)
 }

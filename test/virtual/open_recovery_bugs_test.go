@@ -182,7 +182,6 @@ func TestCreateInFlightBesideAnImportIsAcceptedByAnIsolatedSite(t *testing.T) {
 }
 
 func TestRecoveredStepIsDeliveredOnceInAChainOfCursors(t *testing.T) {
-	knownbug.ExpectFailure(t, "NI1", "the feed repeats an event")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		id := s.CreateEnvelope("a")
 		s.InjectFaults("kill b")

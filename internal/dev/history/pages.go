@@ -41,6 +41,7 @@ type Item struct {
 	Type         client.StepType `json:",omitzero"`
 	Site         string          `json:",omitzero"`
 	BulkSendID   string          `json:",omitzero"`
+	DuplicateOf  string          `json:",omitzero"`
 }
 
 // ListEnvelopes makes one attempt to get a page of a list. It does not send the query's range of creation times.
@@ -85,7 +86,7 @@ func (r *Recorder) ReadEvents(ctx context.Context, target Target, passID string,
 		for _, event := range answer.Events {
 			page.Items = append(page.Items, Item{
 				EnvelopeID: event.EnvelopeID, Version: event.Version, Status: event.Status, PendingPartyIDs: slices.Clip(event.PendingPartyIDs),
-				ExternalID: event.ExternalID, EventID: event.ID, Type: event.Type, Site: event.Site, BulkSendID: event.BulkSendID,
+				ExternalID: event.ExternalID, EventID: event.ID, Type: event.Type, Site: event.Site, BulkSendID: event.BulkSendID, DuplicateOf: event.DuplicateOf,
 			})
 		}
 	}

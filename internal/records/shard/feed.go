@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
-	"slices"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
@@ -85,92 +84,6 @@ func (f *feedServer) answerFeedRequest(request *FeedRequest, reply func(*Reply))
 func (r *FeedRequest) isValid() bool {
 	return len(r.Tenant) == len(ids.Tenant{}) && len(r.AfterPositions) == 2 && (len(r.DeferredPurges) == 0 || len(r.DeferredPurges) == 2) &&
 		r.Limit >= 1 && r.Limit <= MaxPageLength
-}
-
-// readFeed merges the tenant's rows of both logs by logical time. The whole merge stops at the first
-// step that is not final, which it returns: a later step of either log may follow from that one.
-func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *writtenStep) {
-	tenant, limit := ids.Tenant(request.Tenant), int(request.Limit)
-	var logs [2][]*FeedEvent
-	page = &FeedPage{}
-	for site := range logs {
-		deferred, isSettled := f.findDeferredPurges(request, ids.Site(site))
-		if isSettled {
-			page.SettledPurgeSites = append(page.SettledPurgeSites, uint32(site))
-		}
-		// One row more than the limit, so that the merge never passes the end of a truncated log.
-		logs[site] = slices.Concat(deferred, scanFeedRows(f.machine.storage, tenant, ids.Site(site), request.AfterPositions[site], limit+1))
-	}
-	if f.protocol.TakeoverPosition > f.peer.confirmedPosition {
-		// If this group is lost before the peer ingests the Takeover, the skipped steps become final, so no
-		// cursor may pass them yet. No step of this site follows from the peer's steps after them.
-		peer := f.machine.getPeerSite()
-		logs[peer] = slices.DeleteFunc(logs[peer], func(event *FeedEvent) bool { return event.Position > f.protocol.PeerWatermark })
-	}
-	reader, evidence := pageReader{histories: f.machine.histories}, f.peer.getEvidence()
-	defer f.pages.recordPage(tenant, &reader, f.environment.GetTime)
-	for len(logs[0])+len(logs[1]) > 0 {
-		site := ids.SiteA
-		if len(logs[0]) == 0 || len(logs[1]) > 0 && logs[1][0].Row.LogicalTime < logs[0][0].Row.LogicalTime {
-			site = ids.SiteB
-		}
-		if page.HasMore = len(page.Events) == limit || reader.isExhausted(); page.HasMore {
-			break
-		}
-		event := logs[site][0]
-		source := reader.getCompactHistory(joinEnvelopeKey(tenant, event.Row.EnvelopeSuffix))
-		step := writtenStep{tenant: tenant, birth: source.getBirth()}
-		step.location.Site, step.location.Position = site, event.Position
-		if source.purge != nil {
-			// The event's content depends on whether the purge takes effect.
-			step.location = *source.purge
-		}
-		var duplicate *history
-		if event.Row.Version == 1 {
-			duplicate = f.machine.findDuplicate(source.key)
-		}
-		if duplicate != nil && f.protocol.IsFinal(step.birth, step.location, evidence) {
-			// The event is delivered once, and its content depends on whether the other create stays.
-			step.birth, step.location = duplicate.getBirth(), duplicate.steps[0].location
-		}
-		if !f.protocol.IsFinal(step.birth, step.location, evidence) {
-			page.IsBlocked = f.hidesFinalSteps(tenant, logs)
-			return page, &step
-		}
-		// Under a grant a purge cannot be voided, but the peer still serves the envelope, and keeps it if this site is destroyed.
-		event.IsDeferred = event.isPurge() && event.Position > f.getTwoSitePosition(site)
-		if event.IsDeferred && len(request.DeferredPurges) == 0 {
-			page.IsBlocked = f.hidesFinalSteps(tenant, logs)
-			break
-		}
-		if !source.isPurgeOrdered() {
-			event.resolveIDs(source)
-		}
-		if duplicate != nil {
-			event.DuplicateOf = duplicate.key.GetID().String()
-		}
-		reader.loadedSize += event.SizeVT()
-		page.Events, logs[site] = append(page.Events, event), logs[site][1:]
-	}
-	return page, nil
-}
-
-// hidesFinalSteps reports whether a page stops before steps that may be acknowledged, in an outage or at a row that
-// is older than maxFeedLag. remaining holds the rows that the page lacks.
-func (f *feedServer) hidesFinalSteps(tenant ids.Tenant, remaining [2][]*FeedEvent) bool {
-	site := f.machine.options.Site
-	mayBeFinal := func(event *FeedEvent) bool {
-		return event.Row.Version == 1 || event.Position <= max(f.peer.confirmedPosition, f.inheritedPosition)
-	}
-	nowUnixMicro, _ := f.operations.evaluator.readStepTime()
-	isLate := func(rows []*FeedEvent) bool {
-		return len(rows) > 0 && nowUnixMicro-rows[0].Row.TimeUnixMicro >= maxFeedLag.Microseconds()
-	}
-	if isOutage := f.peer.isAbsent && f.protocol.IsDetached; !isOutage && !slices.ContainsFunc(remaining[:], isLate) {
-		return false
-	}
-	return len(remaining[site.GetPeer()]) > 0 || slices.ContainsFunc(remaining[site], mayBeFinal) ||
-		f.protocol.IsDetached && len(scanFeedRows(f.machine.storage, tenant, site, f.protocol.DetachPosition, 1)) > 0
 }
 
 func scanFeedRows(storage Reader, tenant ids.Tenant, site ids.Site, afterPosition uint64, limit int) (events []*FeedEvent) {

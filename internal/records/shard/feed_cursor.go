@@ -15,6 +15,14 @@ func (f *feedServer) getLogEnds() []uint64 {
 	return ends
 }
 
+// getLogFloor returns the position of the log of site at the last re-seeding.
+func (f *feedServer) getLogFloor(site ids.Site) uint64 {
+	if site == f.machine.options.Site {
+		return f.protocol.LogFloor
+	}
+	return f.protocol.MirrorFloor
+}
+
 // isBeyondPeerLog compares with the peer's last report, which only a lease proves to be recent.
 func (f *feedServer) isBeyondPeerLog(positions []uint64) bool {
 	return positions[f.machine.getPeerSite()] > max(f.protocol.MirrorPosition, f.peer.report.GetConfirmation().GetLogPosition())
@@ -62,11 +70,7 @@ func (f *feedServer) locateCursor(request *FeedRequest, positions []uint64, page
 // mayBeReused compares last, the tenant's last row up to position, with the row that the reader has seen there at seenTime.
 // An earlier time proves no earlier row, because the clocks may have been set back with the restore.
 func (f *feedServer) mayBeReused(site ids.Site, position uint64, seenTime int64, last *FeedEvent) bool {
-	floor := f.protocol.MirrorFloor
-	if site == f.machine.options.Site {
-		floor = f.protocol.LogFloor
-	}
-	switch age := seenTime - last.GetRow().GetAppendTime(); {
+	switch floor, age := f.getLogFloor(site), seenTime-last.GetRow().GetAppendTime(); {
 	case age < 0:
 		return true
 	case last.GetPosition() == position:

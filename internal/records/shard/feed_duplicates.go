@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -12,6 +14,91 @@ func (m *machine) findDuplicate(key ids.EnvelopeKey) *history {
 		}
 		if other := m.histories.getCompactHistory(otherKey); other.exists() {
 			return other
+		}
+	}
+	return nil
+}
+
+// maxCheckedRowCount bounds the rows of an unchecked range that one page reads.
+const maxCheckedRowCount = 8 * MaxPageLength
+
+// recordUncheckedCreate follows the delivery of a create that has no duplicate at this site. If the cursor has passed
+// steps that this site lacks, a duplicate may be among them. Only the log of site b is checked, so that a pair has one report.
+func (p *feedPager) recordUncheckedCreate(create *FeedEvent) {
+	switch peer := p.machine.getPeerSite(); {
+	case !p.usesRanges || p.positions[peer] <= p.protocol.MirrorPosition:
+	case peer == ids.SiteB:
+		p.extendUncheckedRange(ids.SiteB, p.protocol.MirrorPosition+1, p.positions[peer])
+	default:
+		p.extendUncheckedRange(ids.SiteB, create.Position, create.Position)
+	}
+}
+
+func (p *feedPager) extendUncheckedRange(site ids.Site, firstPosition, lastPosition uint64) {
+	const kind = FeedRangeKind_FEED_RANGE_KIND_UNCHECKED
+	if known := p.ranges.FindRange(kind, site); known != nil {
+		firstPosition, lastPosition = min(firstPosition, known.FirstPosition), max(lastPosition, known.LastPosition)
+	}
+	p.ranges = p.ranges.replaceRange(&FeedRange{Kind: kind, Site: uint32(site), FirstPosition: firstPosition, LastPosition: lastPosition})
+}
+
+// reportUncheckedDuplicates checks a part of the unchecked range, once this site holds all that the cursor has passed.
+func (p *feedPager) reportUncheckedDuplicates(site ids.Site) {
+	unchecked := p.ranges.FindRange(FeedRangeKind_FEED_RANGE_KIND_UNCHECKED, site)
+	if unchecked == nil || p.positions[p.machine.getPeerSite()] > p.protocol.MirrorPosition {
+		return
+	}
+	nextPosition := unchecked.LastPosition + 1
+	for index, event := range scanFeedRows(p.machine.storage, p.tenant, site, unchecked.FirstPosition-1, maxCheckedRowCount+1) {
+		if event.Position > unchecked.LastPosition {
+			break
+		}
+		if index == maxCheckedRowCount || p.isFull() {
+			nextPosition, p.page.HasMore = event.Position, true
+			break
+		}
+		if report := p.newDuplicateReport(event); report != nil {
+			p.ranges = p.ranges.trimRange(unchecked, event.Position+1)
+			p.addEvent(report)
+		}
+	}
+	p.ranges = p.ranges.trimRange(unchecked, nextPosition)
+}
+
+// newDuplicateReport returns nil unless the cursor has passed both event, as a create, and the create of a duplicate.
+// Otherwise the later create gets duplicate_of. The report is about an envelope that is not purged.
+func (p *feedPager) newDuplicateReport(event *FeedEvent) *FeedEvent {
+	if event.Row.Version != 1 || !p.hasPassed(event) {
+		return nil
+	}
+	key := joinEnvelopeKey(p.tenant, event.Row.EnvelopeSuffix)
+	other := p.machine.findDuplicate(key)
+	if other == nil {
+		return nil
+	}
+	subject := p.reader.getCompactHistory(key)
+	if subject.isPurged {
+		subject, other = other, subject
+	}
+	if subject.isPurged || !other.isPurged && p.findPassedEvent(other.steps[:1]) == nil {
+		return nil
+	}
+	report := p.findPassedEvent(subject.steps)
+	if report != nil {
+		report.Row.PartyNumber, report.Row.PendingPartyIndexes = 0, nil
+		report.IsDuplicateReport, report.DuplicateOf = true, other.key.GetID().String()
+		report.resolveIDs(subject)
+	}
+	return report
+}
+
+// findPassedEvent returns the event of the last of steps that the cursor has passed, or nil.
+func (p *feedPager) findPassedEvent(steps []historyStep) *FeedEvent {
+	for _, step := range slices.Backward(steps) {
+		if location := step.location; location.Position <= p.positions[location.Site] {
+			if events := scanFeedRows(p.machine.storage, p.tenant, location.Site, location.Position-1, 1); len(events) == 1 && p.hasPassed(events[0]) {
+				return events[0]
+			}
 		}
 	}
 	return nil

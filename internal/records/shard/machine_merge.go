@@ -64,7 +64,7 @@ func (m *machine) mergeEnvelope(target *history, request *MergeRequest) {
 		// A create with the same key may have applied since the leader's check. The caller then repeats the request.
 		isDuplicate := m.isVersionActive(clusterversion.FinalRules) && request.IsCreateUnacknowledged && m.hasOtherID(target)
 		if commonVersion == target.getVersion() && !isDuplicate {
-			m.restoreSteps(target, request.Steps[commonVersion:], crosssite.RestoredBirthPosition)
+			m.restoreCommittedSteps(target, request.Steps[commonVersion:], crosssite.RestoredBirthPosition, request.CommittedVersion)
 		}
 	case MergeAction_MERGE_ACTION_FORK:
 		m.keepBranch(target, m.findUnstoredSteps(target, request.Steps)...)
@@ -101,6 +101,11 @@ func (m *machine) findUnstoredSteps(target *history, steps [][]byte) [][]byte {
 
 // restoreSteps appends steps that follow target's last, with their content, hashes and seal unchanged.
 func (m *machine) restoreSteps(target *history, steps [][]byte, birthPosition uint64) {
+	m.restoreCommittedSteps(target, steps, birthPosition, 0)
+}
+
+// restoreCommittedSteps is restoreSteps with the SourceChain.CommittedVersion of the steps.
+func (m *machine) restoreCommittedSteps(target *history, steps [][]byte, birthPosition uint64, committedVersion uint32) {
 	if len(steps) == 0 {
 		return
 	}
@@ -117,6 +122,9 @@ func (m *machine) restoreSteps(target *history, steps [][]byte, birthPosition ui
 		if m.isVersionActive(clusterversion.FinalRules) {
 			stored.Restoration.TimeUnixMicro = m.commandTimeUnixMicro
 			stored.HasExtendedEventId = stored.HasExtendedEventId || stored.Restoration.OriginalPosition == 0
+		}
+		if m.isVersionActive(clusterversion.CorrectedRules) {
+			stored.Restoration.WasDelivered = original.Restoration.GetWasDelivered() || original.Restoration == nil && original.Step.Version <= committedVersion
 		}
 		if !target.exists() {
 			stored.Restoration.BirthPosition = birthPosition

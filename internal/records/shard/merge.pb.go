@@ -400,7 +400,9 @@ type Restoration struct {
 	// Since cluster version 4: when the step got its position in the log of log_site.
 	TimeUnixMicro int64 `protobuf:"varint,4,opt,name=time_unix_micro,json=timeUnixMicro,proto3" json:"time_unix_micro,omitempty"`
 	// Since cluster version 6: the last version of the restored chain. The envelope is blocked while it ends below that.
-	ChainVersion  uint32 `protobuf:"varint,5,opt,name=chain_version,json=chainVersion,proto3" json:"chain_version,omitempty"`
+	ChainVersion uint32 `protobuf:"varint,5,opt,name=chain_version,json=chainVersion,proto3" json:"chain_version,omitempty"`
+	// Since cluster version 6: the step was committed and final at original_position, so every cursor that passed it there has delivered it.
+	WasDelivered  bool `protobuf:"varint,6,opt,name=was_delivered,json=wasDelivered,proto3" json:"was_delivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *Restoration) GetChainVersion() uint32 {
 		return x.ChainVersion
 	}
 	return 0
+}
+
+func (x *Restoration) GetWasDelivered() bool {
+	if x != nil {
+		return x.WasDelivered
+	}
+	return false
 }
 
 // Amendment is a log entry that changes an envelope other than by its next step.
@@ -654,6 +663,8 @@ type MergeRequest struct {
 	LossToken     uint64 `protobuf:"fixed64,621,opt,name=loss_token,json=lossToken,proto3" json:"loss_token,omitempty"`
 	// No client has a receipt for the create in steps. If its key has another envelope, the home only answers with has_other_id.
 	IsCreateUnacknowledged bool `protobuf:"varint,13,opt,name=is_create_unacknowledged,json=isCreateUnacknowledged,proto3" json:"is_create_unacknowledged,omitempty"`
+	// For MERGE_ACTION_EXTEND: SourceChain.CommittedVersion.
+	CommittedVersion uint32 `protobuf:"varint,630,opt,name=committed_version,json=committedVersion,proto3" json:"committed_version,omitempty"`
 	// With MERGE_ACTION_DESCRIBE, asks for a page of envelopes instead of the Description. It needs cluster version 5.
 	ScanRequest   *backupapi.ScanRequest `protobuf:"bytes,340,opt,name=scan_request,json=scanRequest,proto3" json:"scan_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -807,6 +818,13 @@ func (x *MergeRequest) GetIsCreateUnacknowledged() bool {
 		return x.IsCreateUnacknowledged
 	}
 	return false
+}
+
+func (x *MergeRequest) GetCommittedVersion() uint32 {
+	if x != nil {
+		return x.CommittedVersion
+	}
+	return 0
 }
 
 func (x *MergeRequest) GetScanRequest() *backupapi.ScanRequest {
@@ -1173,13 +1191,14 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\n" +
 	"open_count\x18\x01 \x01(\x03R\topenCount\x12!\n" +
 	"\fhas_branches\x18\x02 \x01(\bR\vhasBranches\x12#\n" +
-	"\rpartial_count\x18\x03 \x01(\x03R\fpartialCount\"\xc9\x01\n" +
+	"\rpartial_count\x18\x03 \x01(\x03R\fpartialCount\"\xee\x01\n" +
 	"\vRestoration\x12\x19\n" +
 	"\blog_site\x18\x01 \x01(\rR\alogSite\x12+\n" +
 	"\x11original_position\x18\x02 \x01(\x04R\x10originalPosition\x12%\n" +
 	"\x0ebirth_position\x18\x03 \x01(\x04R\rbirthPosition\x12&\n" +
 	"\x0ftime_unix_micro\x18\x04 \x01(\x03R\rtimeUnixMicro\x12#\n" +
-	"\rchain_version\x18\x05 \x01(\rR\fchainVersion\"\xdb\x01\n" +
+	"\rchain_version\x18\x05 \x01(\rR\fchainVersion\x12#\n" +
+	"\rwas_delivered\x18\x06 \x01(\bR\fwasDelivered\"\xdb\x01\n" +
 	"\tAmendment\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.serafin.shard.v1.AmendmentKindR\x04kind\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\x12\x18\n" +
@@ -1192,7 +1211,7 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12 \n" +
 	"\fis_next_hash\x18\x04 \x01(\bR\n" +
-	"isNextHash\"\xb7\x06\n" +
+	"isNextHash\"\xe5\x06\n" +
 	"\fMergeRequest\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.serafin.shard.v1.MergeActionR\x06action\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12,\n" +
@@ -1214,7 +1233,8 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\x0floss_request_id\x18\xec\x04 \x01(\x06R\rlossRequestId\x12\x1e\n" +
 	"\n" +
 	"loss_token\x18\xed\x04 \x01(\x06R\tlossToken\x128\n" +
-	"\x18is_create_unacknowledged\x18\r \x01(\bR\x16isCreateUnacknowledged\x12B\n" +
+	"\x18is_create_unacknowledged\x18\r \x01(\bR\x16isCreateUnacknowledged\x12,\n" +
+	"\x11committed_version\x18\xf6\x04 \x01(\rR\x10committedVersion\x12B\n" +
 	"\fscan_request\x18\xd4\x02 \x01(\v2\x1e.serafin.backup.v1.ScanRequestR\vscanRequest\"\xa1\x03\n" +
 	"\vMergeResult\x12<\n" +
 	"\n" +

@@ -54,6 +54,8 @@ func (m *memoryMachine) ScanCommands(visit func([]byte) bool) error {
 	return nil
 }
 
+func (*memoryMachine) CountCommittedCommands() int { return 0 }
+
 func newLifecycleCommand(envelopeNumber int, stepIndexes ...int) *Command {
 	command := &Command{TimeUnixMicro: 1}
 	for _, index := range stepIndexes {

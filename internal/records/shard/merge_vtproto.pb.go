@@ -234,6 +234,16 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasDelivered {
+		i--
+		if m.WasDelivered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ChainVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChainVersion))
 		i--
@@ -419,6 +429,13 @@ func (m *MergeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommittedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedVersion))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.LossToken != 0 {
 		i -= 8
@@ -1042,6 +1059,9 @@ func (m *Restoration) SizeVT() (n int) {
 	if m.ChainVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChainVersion))
 	}
+	if m.WasDelivered {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1186,6 +1206,9 @@ func (m *MergeRequest) SizeVT() (n int) {
 	}
 	if m.LossToken != 0 {
 		n += 10
+	}
+	if m.CommittedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1844,6 +1867,26 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasDelivered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasDelivered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2685,6 +2728,25 @@ func (m *MergeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LossToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 630:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedVersion", wireType)
+			}
+			m.CommittedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4095,6 +4157,26 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasDelivered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasDelivered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4918,6 +5000,25 @@ func (m *MergeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LossToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 630:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedVersion", wireType)
+			}
+			m.CommittedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,6 +19,8 @@ type SourceReader interface {
 	Scan(start, end []byte, visit func(key, value []byte) bool) error
 	// ScanCommands visits the logged commands that the stored state lacks. Any of them may have been committed.
 	ScanCommands(visit func(command []byte) bool) error
+	// CountCommittedCommands returns how many of the first of those are known to be committed.
+	CountCommittedCommands() int
 }
 
 // sourceRows keeps the first error of a SourceReader instead of stopping the process.
@@ -58,6 +60,8 @@ type ReplicaCopy struct {
 	machine *machine
 	// stored is the header before the logged commands, and logged the one after them.
 	stored, logged *Header
+	// committed is the header after the commands that are known to be committed.
+	committed *Header
 	// voidedPosition starts the entries of the source's log that a takeover voided, or is 0.
 	voidedPosition uint64
 	// sharedPositions holds, by site, the position up to which the live shard has the same log, or 0.
@@ -85,8 +89,14 @@ func OpenReplicaCopy(reader SourceReader, options Options, readLiveSteps StepRea
 	if readLiveSteps != nil {
 		s.fillStepGaps(readLiveSteps)
 	}
+	s.committed = s.stored
+	committedCount := reader.CountCommittedCommands()
 	s.base.recordDamage(reader.ScanCommands(func(command []byte) bool {
-		return s.base.runGuarded(func() { s.applyAtomically(func(batch Batch) { m.applyEncoded(batch, command) }) })
+		isApplied := s.base.runGuarded(func() { s.applyAtomically(func(batch Batch) { m.applyEncoded(batch, command) }) })
+		if committedCount--; committedCount == 0 && isApplied {
+			s.committed = cloneMessage(m.header)
+		}
+		return isApplied
 	}))
 	s.logged = cloneMessage(m.header)
 	s.base.runGuarded(func() { s.applyAtomically(s.adoptExpressCopies) })
@@ -168,6 +178,8 @@ type SourceChain struct {
 	Finalities []Finality
 	// IsCreateUnserved is the result of crosssite.State.IsKeptByUnservedDetach.
 	IsCreateUnserved bool
+	// CommittedVersion is the last version that is final by commands which are known to be committed.
+	CommittedVersion uint32
 }
 
 // SourceEnvelope is what a ReplicaCopy holds of an envelope.
@@ -206,6 +218,12 @@ func (s *ReplicaCopy) getFinality(birth crosssite.Birth, stored *StoredStep) Fin
 	}
 }
 
+// isCommittedAndFinal is false for salvaged rows, among which may be deleted ones.
+func (s *ReplicaCopy) isCommittedAndFinal(birth crosssite.Birth, location crosssite.StepLocation) bool {
+	protocol := s.committed.Protocol
+	return !s.isSalvaged && protocol != nil && protocol.HasReached(location) && protocol.WasFinal(birth, location)
+}
+
 // ReadEnvelope returns the steps before the first one that is unreadable.
 func (s *ReplicaCopy) ReadEnvelope(key ids.EnvelopeKey) SourceEnvelope {
 	result, loaded, chain := SourceEnvelope{Key: key}, &history{key: key}, SourceChain{}
@@ -224,6 +242,9 @@ func (s *ReplicaCopy) ReadEnvelope(key ids.EnvelopeKey) SourceEnvelope {
 			result.PurgeStep, result.PurgeEvent = stored, newPurgeEvent(stored, loaded.state.GetStatus())
 		} else {
 			chain.Branch, chain.Finalities = append(chain.Branch, stored), append(chain.Finalities, finality)
+			if s.isCommittedAndFinal(loaded.getBirth(), stored.getLocation()) {
+				chain.CommittedVersion = stored.Step.Version
+			}
 		}
 	}
 	for index := len(chain.Finalities) - 2; index >= 0; index-- {

@@ -19,6 +19,8 @@ const (
 	cursorFormatList = 2
 	// cursorFormatTimedFeed has the times and the deferred purges of a feedCursor before its positions.
 	cursorFormatTimedFeed = 3
+	// cursorFormatRangedFeed has the ranges of a feedCursor before the payload of cursorFormatTimedFeed. It needs cluster version 6.
+	cursorFormatRangedFeed = 4
 
 	cursorChecksumLength = 4
 	// positionSplitBits is where re-seeding puts a log's generation. Encoded apart, both parts are short.

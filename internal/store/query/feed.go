@@ -125,7 +125,7 @@ func (r *feedRead) buildPage(limit int) storeapi.FeedPage {
 
 func (r *feedRead) newRequest(id ids.Shard, mode shard.FeedMode, limit uint32) *shard.FeedRequest {
 	positions, times, deferred := r.positions[id], r.times[id], r.deferredPurges[id]
-	request := &shard.FeedRequest{Mode: mode, Tenant: r.tenant[:], AfterPositions: positions[:], Limit: limit, AfterTimes: times[:]}
+	request := &shard.FeedRequest{Mode: mode, Tenant: r.tenant[:], AfterPositions: positions[:], Limit: limit, AfterTimes: times[:], Ranges: r.ranges[id]}
 	empty := &shard.DeferredPurges{}
 	request.DeferredPurges = []*shard.DeferredPurges{cmp.Or(deferred[0], empty), cmp.Or(deferred[1], empty)}
 	return request
@@ -295,7 +295,7 @@ func mergeFeedPages(pages []*shard.FeedPage, cursor feedCursor, limit int) store
 		}
 		event := remaining[oldest][0]
 		remaining[oldest] = remaining[oldest][1:]
-		if cursor.takeEvent(oldest, event); !event.IsDeferred {
+		if cursor.takeEvent(oldest, event); !event.IsDeferred && !event.IsSkipped {
 			merged.Events, size = append(merged.Events, convertEvent(event)), size+event.SizeVT()
 		}
 	}
@@ -319,6 +319,9 @@ func convertEvent(event *shard.FeedEvent) storeapi.Event {
 	}
 	if converted.Type == "" {
 		converted.Type = "purge"
+	}
+	if event.IsDuplicateReport {
+		converted.ID, converted.Type = envelopeID+"-"+event.DuplicateOf, "duplicate"
 	}
 	return converted
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -16,10 +17,12 @@ type feedCursor struct {
 	times [][2]int64
 	// deferredPurges holds nil for an empty range. The ranges are never modified.
 	deferredPurges [][2]*shard.DeferredPurges
+	// ranges may hold nil for a shard that has none.
+	ranges []*shard.FeedRanges
 }
 
 func newFeedCursor(shardCount int) feedCursor {
-	return feedCursor{make(feedPositions, shardCount), make([][2]int64, shardCount), make([][2]*shard.DeferredPurges, shardCount)}
+	return feedCursor{make(feedPositions, shardCount), make([][2]int64, shardCount), make([][2]*shard.DeferredPurges, shardCount), make([]*shard.FeedRanges, shardCount)}
 }
 
 // encodeText stores the newest time, and then 0 for each unknown time or else 1 plus its age in units.
@@ -31,11 +34,17 @@ func (c feedCursor) encodeText(scope cursorScope) string {
 	// With a multiple of cursorTimeUnit as the base, a decoded time is not rounded up again.
 	newestTime = (newestTime + cursorTimeUnit - 1) / cursorTimeUnit * cursorTimeUnit
 	rangeCount, ranges := c.encodeDeferredPurges()
-	if scope.format = cursorFormatFeed; newestTime == 0 && rangeCount == 0 {
+	payload := c.encodeRanges()
+	switch {
+	case payload != nil:
+		scope.format = cursorFormatRangedFeed
+	case newestTime != 0 || rangeCount != 0:
+		scope.format = cursorFormatTimedFeed
+	default:
+		scope.format = cursorFormatFeed
 		return scope.encodeCursor(c.positions.encodePayload())
 	}
-	scope.format = cursorFormatTimedFeed
-	payload := binary.AppendUvarint(nil, uint64(newestTime))
+	payload = binary.AppendUvarint(payload, uint64(newestTime))
 	for _, pair := range c.times {
 		for _, eventTime := range pair {
 			if eventTime == 0 {
@@ -75,12 +84,20 @@ func cutUvarints(payload []byte, count int) (numbers []uint64, rest []byte) {
 
 // decodeText fills c, and reports whether text is a valid cursor with its number of shards.
 func (c feedCursor) decodeText(scope cursorScope, text string) bool {
-	scope.format = cursorFormatTimedFeed
-	payload := scope.decodeCursor(text)
-	if payload == nil {
-		scope.format = cursorFormatFeed
-		return c.positions.decodePayload(scope.decodeCursor(text))
+	decodePayload := func(format byte) []byte {
+		scope.format = format
+		return scope.decodeCursor(text)
 	}
+	if payload := decodePayload(cursorFormatRangedFeed); payload != nil {
+		return c.decodeTimedPayload(c.decodeRanges(payload))
+	}
+	if payload := decodePayload(cursorFormatTimedFeed); payload != nil {
+		return c.decodeTimedPayload(payload)
+	}
+	return c.positions.decodePayload(decodePayload(cursorFormatFeed))
+}
+
+func (c feedCursor) decodeTimedPayload(payload []byte) bool {
 	logCount := 2 * len(c.times)
 	numbers, payload := cutUvarints(payload, 1+logCount+1)
 	if numbers == nil {
@@ -102,20 +119,24 @@ func (c feedCursor) decodeText(scope cursorScope, text string) bool {
 }
 
 func (c feedCursor) cloneCursor() feedCursor {
-	return feedCursor{slices.Clone(c.positions), slices.Clone(c.times), slices.Clone(c.deferredPurges)}
+	return feedCursor{slices.Clone(c.positions), slices.Clone(c.times), slices.Clone(c.deferredPurges), slices.Clone(c.ranges)}
 }
 
 // startPage moves the cursor of a shard to just before the first event of page, which may be nil.
 func (c feedCursor) startPage(id int, page *shard.FeedPage) {
 	copy(c.positions[id][:], page.GetEndPositions())
 	copy(c.times[id][:], page.GetEndTimes())
+	c.ranges[id] = cmp.Or(page.GetRanges(), c.ranges[id])
 	for _, site := range page.GetSettledPurgeSites() {
 		c.deferredPurges[id][site] = nil
 	}
 }
 
-// takeEvent leaves the position unchanged for a purge that was deferred earlier.
+// takeEvent leaves the position unchanged for an event that was deferred earlier.
 func (c feedCursor) takeEvent(id int, event *shard.FeedEvent) {
+	if c.ranges[id] = cmp.Or(event.Ranges, c.ranges[id]); event.Row == nil || event.IsDuplicateReport {
+		return
+	}
 	c.deferredPurges[id][event.Site] = c.deferredPurges[id][event.Site].AdvanceRange(event)
 	if event.Position > c.positions[id][event.Site] {
 		c.positions[id][event.Site], c.times[id][event.Site] = event.Position, event.Row.GetAppendTime()

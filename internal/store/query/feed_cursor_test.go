@@ -18,9 +18,10 @@ func FuzzTimedFeedCursor(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte, timeA, timeB uint32) {
 		scope := cursorScope{format: cursorFormatTimedFeed}
 		newFeedCursor(1).decodeText(scope, scope.encodeCursor(payload))
+		newFeedCursor(1).decodeText(scope, cursorScope{format: cursorFormatRangedFeed}.encodeCursor(payload))
 
 		deferred := [][2]*shard.DeferredPurges{{nil, {FirstPosition: 5, LastPosition: 1 << 41}}}
-		original, decoded := feedCursor{feedPositions{{3, 1 << 41}}, [][2]int64{{int64(timeA), int64(timeB)}}, deferred}, newFeedCursor(1)
+		original, decoded := feedCursor{feedPositions{{3, 1 << 41}}, [][2]int64{{int64(timeA), int64(timeB)}}, deferred, []*shard.FeedRanges{nil}}, newFeedCursor(1)
 		require.True(t, decoded.decodeText(scope, original.encodeText(scope)))
 		require.Equal(t, original.positions, decoded.positions)
 		require.Equal(t, deferred, decoded.deferredPurges)
@@ -58,4 +59,21 @@ func TestCursorTimeDoesNotRiseWithRepeatedEncoding(t *testing.T) {
 		require.True(t, cursor.decodeText(cursorScope{}, cursor.encodeText(cursorScope{})))
 	}
 	require.Less(t, cursor.times[0][1], int64(seenTime+cursorTimeUnit))
+}
+
+func TestCursorWithEveryKindOfRangeIsDecodedAndBounded(t *testing.T) {
+	const position, rangeLength, seenTime = 1<<positionSplitBits + 200_000_000, 2_000_000, 1_800_000_000_000_000
+	original, decoded := newFeedCursor(config.MaxShardCount), newFeedCursor(config.MaxShardCount)
+	for id := range original.ranges {
+		original.positions[id], original.times[id] = [2]uint64{position, position}, [2]int64{seenTime, seenTime - time.Hour.Microseconds()}
+		original.ranges[id] = &shard.FeedRanges{Ranges: []*shard.FeedRange{
+			{Kind: shard.FeedRangeKind_FEED_RANGE_KIND_DEFERRED, FirstPosition: position, LastPosition: position + 1000, ExcludesCreates: true},
+			{Kind: shard.FeedRangeKind_FEED_RANGE_KIND_UNCHECKED, Site: 1, FirstPosition: position, LastPosition: position + rangeLength},
+			{Kind: shard.FeedRangeKind_FEED_RANGE_KIND_LOST, FirstPosition: 200_000_000, LastPosition: 200_000_000 + rangeLength, LastTimeUnixMicro: seenTime},
+		}}
+	}
+	text := original.encodeText(cursorScope{})
+	require.LessOrEqual(t, len(text), config.MaxShardCount*storeapi.MaxFeedCursorLengthPerShard)
+	require.True(t, decoded.decodeText(cursorScope{}, text))
+	require.Equal(t, original, decoded)
 }

@@ -40,7 +40,7 @@ func (w *feedWatches) registerReader(key feedWatchKey, reader *feedRead) (needsC
 		w.readers[key] = map[*feedRead]struct{}{}
 	}
 	w.readers[key][reader] = struct{}{}
-	own := reader.positions[key.shard]
+	own := reader.getCompletePositions(key.shard)
 	if needsCall = !isWatched || own[ids.SiteA] < watched[ids.SiteA] || own[ids.SiteB] < watched[ids.SiteB]; needsCall {
 		w.positions[key] = own
 	}

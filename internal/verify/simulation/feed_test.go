@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -25,13 +26,16 @@ func getLogPosition(stored *shard.StoredStep) logPosition {
 // feedConsumer follows the change feed with one cursor, and moves between the sites.
 type feedConsumer struct {
 	*world
-	site        *site
-	cursor      [2]uint64
-	isDelivered map[logPosition]bool
+	site   *site
+	cursor [2]uint64
+	ranges *shard.FeedRanges
+	// hasDuplicateOf has an entry for each envelope whose create was delivered.
+	hasDuplicateOf map[ids.EnvelopeKey]bool
+	isDelivered    map[logPosition]bool
 }
 
 func (w *world) startFeedConsumer() {
-	w.consumer = &feedConsumer{world: w, site: w.drawSite(), isDelivered: map[logPosition]bool{}}
+	w.consumer = &feedConsumer{world: w, site: w.drawSite(), isDelivered: map[logPosition]bool{}, hasDuplicateOf: map[ids.EnvelopeKey]bool{}}
 	w.consumer.requestPage(shard.FeedMode_FEED_MODE_READ)
 }
 
@@ -40,11 +44,15 @@ func (c *feedConsumer) requestPage(mode shard.FeedMode) {
 	if c.isFaultPhase() || mode == shard.FeedMode_FEED_MODE_READ {
 		timeout = 300 * time.Millisecond
 	}
-	request := &shard.FeedRequest{Mode: mode, Tenant: tenant[:], AfterPositions: c.cursor[:], Limit: drawElement[uint32](c.scheduler, 2, 50)}
+	request := &shard.FeedRequest{Mode: mode, Tenant: tenant[:], AfterPositions: c.cursor[:], Ranges: c.ranges, Limit: drawElement[uint32](c.scheduler, 2, 50)}
 	c.startCall(c.site, c.site, &shard.Call{FeedRequest: request}, timeout, c.checkFinality, func(reply *shard.Reply, _ error) {
 		page := reply.GetFeedPage()
+		c.ranges = cmp.Or(page.GetRanges(), c.ranges)
 		for _, delivered := range page.GetEvents() {
-			c.consumeEvent(delivered)
+			c.ranges = cmp.Or(delivered.Ranges, c.ranges)
+			if delivered.Row != nil {
+				c.consumeEvent(delivered)
+			}
 		}
 		switch {
 		case page == nil:
@@ -67,7 +75,7 @@ func (c *feedConsumer) checkFinality(reply *shard.Reply) {
 	for _, delivered := range reply.FeedPage.GetEvents() {
 		steps := c.oracle.chainsByPosition[logPosition{ids.Site(delivered.Site), delivered.Position}]
 		// A deposed leader may still deliver a step that was cut back.
-		if int(delivered.Row.Version) == len(steps) && !c.oracle.isTruncated[getLogPosition(steps[len(steps)-1])] {
+		if delivered.Row != nil && int(delivered.Row.Version) == len(steps) && !c.oracle.isTruncated[getLogPosition(steps[len(steps)-1])] {
 			c.oracle.recordShown(ids.NewEnvelopeKey(tenant, delivered.GetEnvelopeID()), steps)
 		}
 	}
@@ -77,13 +85,21 @@ func (c *feedConsumer) consumeEvent(delivered *shard.FeedEvent) {
 	key, version := ids.NewEnvelopeKey(tenant, delivered.GetEnvelopeID()), int(delivered.Row.Version)
 	position := logPosition{ids.Site(delivered.Site), delivered.Position}
 	c.writeTrace("feed at site %s delivers %v v%d from %s at %#x", c.site.id, keyDescription(key), version, position.site, position.position)
-	if c.isDelivered[position] || position.position <= c.cursor[position.site] {
-		c.failCheck("feed order", "version %d of %v arrives twice or behind the cursor", version, keyDescription(key))
+	c.hasDuplicateOf[key] = c.hasDuplicateOf[key] || delivered.DuplicateOf != ""
+	if delivered.IsDuplicateReport {
+		c.coverage["duplicate event"]++
+		return
+	}
+	if c.isDelivered[position] {
+		c.failCheck("feed order", "version %d of %v arrives twice", version, keyDescription(key))
+	}
+	if position.position < c.cursor[position.site] {
+		c.coverage["deferred event"]++
 	}
 	if version > 1 && c.isMissing(c.oracle.chainsByPosition[position][version-2]) {
 		c.failCheck("feed order", "version %d of %v arrives before version %d", version, keyDescription(key), version-1)
 	}
-	c.isDelivered[position], c.cursor[position.site] = true, position.position
+	c.isDelivered[position], c.cursor[position.site] = true, max(c.cursor[position.site], position.position)
 	if delivered.Row.OriginalPosition != 0 {
 		c.isDelivered[logPosition{ids.Site(delivered.Row.OriginalSite), delivered.Row.OriginalPosition}] = true
 	}
@@ -93,7 +109,13 @@ func (c *feedConsumer) isMissing(stored *shard.StoredStep) bool {
 	return !c.isDelivered[getLogPosition(stored)]
 }
 
-// awaitFeed requires that the consumer receives every step that clients have seen.
+// lacksDuplicateOf is false for an envelope that was not delivered, or that is purged or lost.
+func (c *feedConsumer) lacksDuplicateOf(key ids.EnvelopeKey) bool {
+	hasDuplicateOf, isDelivered := c.hasDuplicateOf[key]
+	return isDelivered && !hasDuplicateOf && len(c.site.getView().readEnvelope(key).steps) > 0
+}
+
+// awaitFeed requires that the consumer receives every step that clients have seen, and learns of every duplicate.
 func (w *world) awaitFeed(timeout time.Duration) {
 	if w.consumer == nil {
 		return
@@ -102,6 +124,9 @@ func (w *world) awaitFeed(timeout time.Duration) {
 		for _, key := range w.oracle.keys {
 			if index := slices.IndexFunc(w.oracle.envelopes[key].steps, w.consumer.isMissing); index >= 0 {
 				return fmt.Sprintf("the consumer lacks version %d of %v", index+1, keyDescription(key))
+			}
+			if other, isFound := w.consumer.site.getView().findDuplicate(key); isFound && w.consumer.lacksDuplicateOf(key) && w.consumer.lacksDuplicateOf(other) {
+				return fmt.Sprintf("the consumer has no duplicate_of for %v", keyDescription(key))
 			}
 		}
 		return ""

@@ -30,6 +30,7 @@ func checkFeed(x *index, report reportFunc) {
 			chainEnds = append(chainEnds, last)
 		}
 	}
+	x.checkDuplicateReports(chainEnds, report)
 	for _, e := range x.envelopes {
 		if e.create == nil {
 			continue
@@ -43,6 +44,29 @@ func checkFeed(x *index, report reportFunc) {
 			isPurged := slices.ContainsFunc(e.timeline, func(placed placement) bool { return placed.version == purgedVersion && placed.End < end.Start })
 			if seenVersion := e.getSeenVersion(end.Start); last.Version < seenVersion || isPurged && last.Type != client.StepPurge {
 				report("%s ends a feed that has envelope %s up to version %d; clients had version %d, purged: %t", end, e.id, last.Version, seenVersion, isPurged)
+			}
+		}
+	}
+}
+
+// checkDuplicateReports demands duplicate_of in each complete chain that has two envelopes of one key, unless one may be purged or lost.
+func (x *index) checkDuplicateReports(chainEnds []*operation, report reportFunc) {
+	for key, envelopeIDs := range x.groupEnvelopesByKey() {
+		if key.key == "" || len(envelopeIDs) < 2 {
+			continue
+		}
+		for _, end := range chainEnds {
+			deliveredCount, isReported := 0, false
+			for _, id := range envelopeIDs {
+				e := x.envelopesByName[envelopeName{key.tenant, id}]
+				events := slices.DeleteFunc(slices.Clone(e.operations), func(o *operation) bool { return o.Kind != history.Feed || o.Page.PassID != end.Page.PassID })
+				isReported = isReported || slices.ContainsFunc(events, func(o *operation) bool { return getItem(o).DuplicateOf != "" })
+				if len(events) > 0 && e.purgeStart > end.End && !x.mayShowLostStep(e, events[0]) {
+					deliveredCount++
+				}
+			}
+			if deliveredCount > 1 && !isReported {
+				report("%s ends a feed that has the envelopes %v of one key, and no duplicate_of", end, envelopeIDs)
 			}
 		}
 	}
@@ -63,6 +87,11 @@ func (x *index) checkEvents(e *envelope, report reportFunc) (lastEvents map[stri
 		event, previous := getItem(o), lastEvents[o.Page.PassID]
 		firstID, isRepeated := eventIDs[event.Version]
 		switch {
+		case event.Type == client.StepDuplicate:
+			if event.Version != previous.Version || event.Status != previous.Status || event.DuplicateOf == "" {
+				report("%s, %+v, reports no duplicate, or differs from the previous event %+v", o, event, previous)
+			}
+			continue
 		case event.Version <= previous.Version && firstID == event.EventID && x.mayFollowMerge(o.End) && !isRecovered[delivery{o.Page.PassID, event.Version}]:
 			// A recovered step has a new position and its old id.
 			isRecovered[delivery{o.Page.PassID, event.Version}] = true

@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/records/crosssite"
+)
+
+// A merge gives a lost step a new position. A cursor that had passed the old one remembers its lost range, and skips the step.
+
+// recordLostRange runs before locateCursor moves the position back to the last row that has survived a re-seeding.
+func (p *feedPager) recordLostRange(site ids.Site) {
+	position := p.positions[site]
+	if !p.usesRanges || len(p.request.AfterTimes) != 2 || p.request.AfterTimes[site] == 0 || position == 0 || position > p.getLogFloor(site) {
+		return
+	}
+	lastPosition := findLastFeedRow(p.machine.storage, p.tenant, site, position).GetPosition()
+	if lastPosition = max(lastPosition, p.getDeferredRange(site).GetLastPosition()); lastPosition < position {
+		p.ranges = p.ranges.replaceRange(&FeedRange{
+			Kind: FeedRangeKind_FEED_RANGE_KIND_LOST, Site: uint32(site), FirstPosition: lastPosition + 1, LastPosition: position, LastTimeUnixMicro: p.request.AfterTimes[site],
+		})
+	}
+}
+
+// isRedelivery reports whether the cursor has delivered event at its original position. The position alone is no proof,
+// because a deposed leader's disk can have another entry there. Such an entry is older than the cursor's event by an election.
+func (p *feedPager) isRedelivery(event *FeedEvent) bool {
+	row := event.Row
+	lost := p.ranges.FindRange(FeedRangeKind_FEED_RANGE_KIND_LOST, ids.Site(row.OriginalSite))
+	if event.isPurge() || !lost.containsPosition(row.OriginalPosition) || !crosssite.AreOfSameGroup(row.OriginalPosition, lost.LastPosition) {
+		return false
+	}
+	key := joinEnvelopeKey(p.tenant, row.EnvelopeSuffix)
+	if len(p.machine.readBranchSteps(key)) > 0 {
+		// The cursor may have delivered another branch since. Only the repeat shows which one the operator has chosen.
+		return false
+	}
+	if age := lost.LastTimeUnixMicro - row.TimeUnixMicro; age >= 0 && age < CursorTimeUnit {
+		return true
+	}
+	encoded := p.machine.storage.Get(makeStepKey(key, row.Version))
+	p.reader.loadedSize += len(encoded)
+	return encoded != nil && mustDecodeRow[StoredStep](encoded).Restoration.GetWasDelivered()
+}
