@@ -4,8 +4,17 @@
 
 **Symptom.** A consumer read a `single_site` step. The site lost its disks and was recovered, and one disk returned. The consumer's next page had that event again, with the same id. The manual promises one delivery in a chain of cursors; `b396621d` had dropped the caveat.
 
-**Cause.** The merge appends the step at a new position of the log, and a cursor holds only positions. The checker `feed` allows one such repeat after a merge.
+**Cause.** The merge appends the step at a new position of the log, and a cursor holds only positions. The checker `feed` allowed one such repeat after a merge.
 
-**Open.** No fix has been tried. No rule is designed. A cursor would have to show whether it passed the step's original position in the lost history. Until then a consumer must drop an event whose id it has seen.
+**Fix.** A cursor whose last event was lost with its group remembers the positions after the last surviving row as its *lost range*. It skips a restored step whose original position is in that range.
 
-**Test**, expected to fail. `TestRecoveredStepIsDeliveredOnceInAChainOfCursors`, in virtual time. Two wiped disks beside one that returns also repeated the event. It was not run on processes.
+The position alone is no proof: the disk of a deposed leader has uncommitted entries at positions that the group has used again, and a merge restores those too. So the step must have been final
+by commands below the source's stored commit index, or lie within the 100 ms of the cursor's last event, which is less than an election takes. Otherwise the cursor gets 400, as the manual allows after a disaster.
+The checker's tolerance is removed.
+
+**Cost.** A new cursor format and one field in a restored step, from cluster version 6. The 400 follows the merge of a damaged disk, or of the last entries of one that stopped before the cursor's last event.
+
+**What remains.** A step still comes twice, with one id, if its row was removed without a re-seeding: the chosen branch of a fork, where the repeat tells the consumer the result, and a step that a site on old disks
+had confirmed, forgotten and then skipped in a doubtful takeover. A cursor that passed the position before the removal equals one that passed it afterwards. The second case comes from reading, and was not run.
+
+**Tests.** `TestRecoveredStepIsDeliveredOnceInAChainOfCursors`, `TestCursorSkipsOnlyTheRecoveredStepsThatItHasDelivered`, `TestRestoredStepIsSkippedOnlyWithProofOfItsDelivery`.

@@ -7,9 +7,10 @@ until the outage ends. A read answers 503, and a long poll an empty page with `h
 
 **Cause.** A cursor has one position per log, and `readFeed` stops at the first step that is not final. The private envelopes cannot depend on that step, but lie behind it.
 
-**Open.** No fix was built. A cursor could pass the range from the confirmed position to the `Detach` and remember it, as it does for deferred purges.
-A purge is the last event of its envelope, but a step is not. So both sites would have to deliver the surviving steps of the range before any later step of their envelopes,
-also when a takeover has voided a part of it, and a second isolation needs a second range. That is a new cursor format, which nodes of release 0.3 must refuse.
-A mistake in it would repeat or omit events, which is worse than the wait.
+**Fix.** Kept creates and the steps of private envelopes follow from no undecided step. When the merge stops at a detached site, the page takes those, and the cursor remembers the entries
+up to the `Detach` as its *deferred range*. Both sites put the rows of that range before the later ones of its log, so the merge by logical time orders them as before, and a voided step has no row.
+One range suffices, because a second `Detach` follows a `Resync`, by which the first range is decided.
 
-**Test.** `TestIsolatedSiteDeliversNewEnvelopesAfterAnUndecidedStep` is expected to fail.
+**Cost.** A new cursor format, from cluster version 6. Kept creates still wait if the merge has stopped at an old event of an envelope whose purge is undecided.
+
+**Tests.** `TestIsolatedSiteDeliversNewEnvelopesAfterAnUndecidedStep` and `TestCursorDeliversEachStepOnceAfterItPassedUndecidedOnes`. The simulation must reach a deferred event. The tester's script passes.

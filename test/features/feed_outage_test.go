@@ -69,13 +69,11 @@ func TestFeedDoesNotEndBeforeAcknowledgedSteps(t *testing.T) {
 	f := startSingleShardFixture(t)
 	f.blockMirror(t)
 	f.ApplyFaults("kill witness", "cut a b")
-	createEnvelope(t, f.a, newRequest(1))
+	id := createEnvelope(t, f.a, newRequest(1))
 	page, err := f.a.ReadEvents(t.Context(), client.EventQuery{})
 	require.NoError(t, err)
-	require.Len(t, page.Events, 1)
-	require.True(t, page.HasMore)
-	_, err = f.newSingleAttemptClient(t, "a", nil).ReadEvents(t.Context(), client.EventQuery{Cursor: page.Cursor})
-	requireCode(t, client.CodeUnavailable, err)
+	require.Len(t, page.Events, 2)
+	require.Equal(t, id, page.Events[1].EnvelopeID)
 }
 
 func TestFeedDoesNotEndBeforeTwoSiteSteps(t *testing.T) {

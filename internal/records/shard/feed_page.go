@@ -122,7 +122,10 @@ func (p *feedPager) prepareEvent(event *FeedEvent) (tentative *writtenStep) {
 // takeEvent moves the cursor over a prepared event.
 func (p *feedPager) takeEvent(event *FeedEvent) {
 	p.positions[event.Site] = max(p.positions[event.Site], event.Position)
-	switch event.IsSkipped = p.isRedelivery(event); {
+	isPossible, isCertain := p.findEarlierDelivery(event)
+	switch event.IsSkipped = isCertain; {
+	case isPossible && !isCertain:
+		p.page.IsCursorLost = true
 	case event.IsSkipped && event.DuplicateOf != "":
 		// The duplicate may have been delivered while no site held this create.
 		p.extendUncheckedRange(ids.Site(event.Site), event.Position, event.Position)

@@ -6,6 +6,7 @@ import (
 )
 
 // A merge gives a lost step a new position. A cursor that had passed the old one remembers its lost range, and skips the step.
+// If it cannot tell whether it has delivered the step, the cursor is lost.
 
 // recordLostRange runs before locateCursor moves the position back to the last row that has survived a re-seeding.
 func (p *feedPager) recordLostRange(site ids.Site) {
@@ -21,23 +22,24 @@ func (p *feedPager) recordLostRange(site ids.Site) {
 	}
 }
 
-// isRedelivery reports whether the cursor has delivered event at its original position. The position alone is no proof,
-// because a deposed leader's disk can have another entry there. Such an entry is older than the cursor's event by an election.
-func (p *feedPager) isRedelivery(event *FeedEvent) bool {
+// findEarlierDelivery reports whether the cursor may have delivered event at its original position, and whether that is certain.
+// The position alone is no proof, because a deposed leader's disk can have another entry there. Such an entry is
+// not known to be committed, and an election separates it from the cursor's last event.
+func (p *feedPager) findEarlierDelivery(event *FeedEvent) (isPossible, isCertain bool) {
 	row := event.Row
 	lost := p.ranges.FindRange(FeedRangeKind_FEED_RANGE_KIND_LOST, ids.Site(row.OriginalSite))
 	if event.isPurge() || !lost.containsPosition(row.OriginalPosition) || !crosssite.AreOfSameGroup(row.OriginalPosition, lost.LastPosition) {
-		return false
+		return false, false
 	}
 	key := joinEnvelopeKey(p.tenant, row.EnvelopeSuffix)
 	if len(p.machine.readBranchSteps(key)) > 0 {
 		// The cursor may have delivered another branch since. Only the repeat shows which one the operator has chosen.
-		return false
+		return false, false
 	}
 	if age := lost.LastTimeUnixMicro - row.TimeUnixMicro; age >= 0 && age < CursorTimeUnit {
-		return true
+		return true, true
 	}
 	encoded := p.machine.storage.Get(makeStepKey(key, row.Version))
 	p.reader.loadedSize += len(encoded)
-	return encoded != nil && mustDecodeRow[StoredStep](encoded).Restoration.GetWasDelivered()
+	return true, encoded != nil && mustDecodeRow[StoredStep](encoded).Restoration.GetWasDelivered()
 }

@@ -51,6 +51,7 @@ var requiredPaths = []string{
 	"express copy", "express copy adopted", "re-seed", "snapshot of several pages", "step cut back", "single_site step lost",
 	"two_site receipt", "single_site receipt", "single_site upload", "record", "rejection", "forwarded operation",
 	"file deleted", "delete refused by a pin", "released files", "re-pin", "expiry", "list page", "feed consumer moved",
+	"deferred event",
 	"proposal lost", "proposal committed after a leader change", "call to a deposed leader", "repeated call", "pause inside an event",
 	"group retired", "TRUST_CONFIRMED", "TRUST_PARTIAL", "HOLD_PEER_HOMES", "HOLD_OLD",
 	"bulk row created at the peer", "bulk row adopted", "create withdrawn", "create kept after a takeover",

@@ -14,16 +14,6 @@ func hasViolation(t *testing.T, checkName string, build func(*builder, *operatio
 	return slices.ContainsFunc(findViolations(t, historyCase{build: build}), func(found Violation) bool { return found.Check == checkName })
 }
 
-func TestEventRepeatsOnlyIfAnotherNodeWasDownBesideAFaultyDisk(t *testing.T) {
-	for wipedNode, isViolation := range map[string]bool{"b1": false, nodeKill.Target: true, "a1": true} {
-		require.Equal(t, isViolation, hasViolation(t, "feed", func(b *builder, _ *operation) {
-			b.readEvents(1)
-			b.runDuringFault(nodeKill, func() { b.runDuringFault(history.Fault{Kind: history.Wipe, Target: wipedNode}, func() {}) })
-			b.readEvents(1)
-		}), wipedNode)
-	}
-}
-
 func TestFenceExcusesNoUnavailableEnvelope(t *testing.T) {
 	for name, test := range map[string]struct {
 		kind         history.FaultKind

@@ -75,26 +75,22 @@ func (x *index) checkDuplicateReports(chainEnds []*operation, report reportFunc)
 // checkEvents returns the last event of the envelope in each chain.
 func (x *index) checkEvents(e *envelope, report reportFunc) (lastEvents map[string]history.Item) {
 	lastEvents = map[string]history.Item{}
-	type delivery struct {
-		passID  string
-		version int
-	}
-	eventIDs, isRecovered := map[int]string{}, map[delivery]bool{}
+	eventIDs := map[int]string{}
 	for _, o := range e.operations {
 		if o.Kind != history.Feed || x.mayShowLostStep(e, o) {
 			continue
 		}
 		event, previous := getItem(o), lastEvents[o.Page.PassID]
 		firstID, isRepeated := eventIDs[event.Version]
+		if other := x.envelopesByName[envelopeName{e.tenant, event.DuplicateOf}]; other != nil && other.create != nil &&
+			(other == e || other.create.Key != e.create.Key || other.create.RowNumber != e.create.RowNumber) {
+			report("%s has duplicate_of %s, which is no other envelope of its key", o, event.DuplicateOf)
+		}
 		switch {
 		case event.Type == client.StepDuplicate:
 			if event.Version != previous.Version || event.Status != previous.Status || event.DuplicateOf == "" {
 				report("%s, %+v, reports no duplicate, or differs from the previous event %+v", o, event, previous)
 			}
-			continue
-		case event.Version <= previous.Version && firstID == event.EventID && x.mayFollowMerge(o.End) && !isRecovered[delivery{o.Page.PassID, event.Version}]:
-			// A recovered step has a new position and its old id.
-			isRecovered[delivery{o.Page.PassID, event.Version}] = true
 			continue
 		case event.Version != previous.Version+1 || previous.Type == client.StepPurge:
 			report("%s follows version %d (%s) in its chain of cursors", o, previous.Version, previous.Type)

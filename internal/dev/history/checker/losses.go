@@ -2,7 +2,6 @@ package checker
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"serafin.example/store/client"
@@ -195,21 +194,6 @@ func (x *index) mayShowLostStep(e *envelope, page *operation) bool {
 // followsDiskLoss reports whether several disks of a site failed before end.
 func (x *index) followsDiskLoss(end time.Duration) bool {
 	return slices.ContainsFunc(x.DiskLosses, func(diskLoss history.DiskLoss) bool { return diskLoss.Time < end })
-}
-
-// mayFollowMerge is followsDiskLoss, or that one disk failed while another node of its site was down. A shard
-// that is replacing the replica of that node has two voters, and so loses its majority.
-func (x *index) mayFollowMerge(end time.Duration) bool {
-	return x.followsDiskLoss(end) || slices.ContainsFunc(history.Sites, func(site string) bool {
-		faults := slices.DeleteFunc(slices.Clone(x.Faults), func(fault history.Fault) bool {
-			return !strings.HasPrefix(fault.Target, site) || fault.IsSiteTarget() || fault.Start >= end
-		})
-		return slices.ContainsFunc(faults, func(disk history.Fault) bool {
-			return disk.ChangesDisk() && slices.ContainsFunc(faults, func(other history.Fault) bool {
-				return other.Target != disk.Target && stopsProcess(other) && other.Overlaps(disk.Interval)
-			})
-		})
-	})
 }
 
 // hasLostDisks reports whether several disks of site failed during interval.

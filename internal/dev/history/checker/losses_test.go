@@ -37,8 +37,7 @@ func TestDiskLossExcusesOnlyStepsWithoutCopy(t *testing.T) {
 			b.readEnvelope("a")
 			b.signEnvelope("p1")
 		}},
-		{"recovered step is delivered again", "", func(b *builder, _ *operation) { b.loseDisks(); b.readEvents(2) }},
-		{"recovered step is delivered twice more", "feed", func(b *builder, _ *operation) { b.loseDisks(); b.readEvents(2); b.readEvents(2) }},
+		{"recovered step is delivered again", "feed", func(b *builder, _ *operation) { b.loseDisks(); b.readEvents(2) }},
 		{"recovered step has another event id", "feed", func(b *builder, _ *operation) {
 			b.loseDisks()
 			b.readEvents(2).Page.Items[0].EventID = "other"
