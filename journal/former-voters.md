@@ -60,4 +60,4 @@ The mutations that ignore the anchor also ignore it in the proof. The model has 
 - If the other site is silent when a group is re-created, its closed detach number is unknown. A wiped disk that has ever run alone then counts as lost.
 - The repeat of a lost create still makes a second envelope (RD1).
 - An anchor of an earlier release counts as complete only if the node's stored replica waits for no disk, and otherwise as unrefuted. Calling all of them unrefuted stopped the upgrade of a site with a dead node (`TestUpgradeFinishesOnceADeadNodeIsDecommissioned`). So a shard that 0.3 has left waiting keeps waiting for its node. One that has already forgotten a voter cannot be recognized.
-- A follower records a detachment when it applies the first entry in it. One that is wiped between storing and applying that entry shows none. We have only read this, and it needs the leader's disk lost in the same moment.
+- A follower records a detachment when it applies the first entry in it. That suffices, because a detached leader answers only after a quorum has applied the entry and echoed its state: `TestBothVotersOfAReceiptHaveRecordedTheDetachment`.

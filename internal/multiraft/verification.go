@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -243,6 +244,10 @@ func (g *Group) summarizeAnswers() answerSummary {
 
 // resumeReplica records a vote for this replica itself, because it may have voted for another in that term.
 func (g *Group) resumeReplica(summary answerSummary) {
+	if isHistoryForgotten(g.self.getRaftID(), g.verification.answers) {
+		g.stopForQuarantine(fmt.Sprintf("the running voters have not reached term %d of entry %d", g.log.lastTerm, g.log.lastIndex))
+		return
+	}
 	if g.verification.isRepeated && summary.bestCandidateLog != summary.bestLog {
 		// The cold start has the better log compared and quarantined.
 		summary.bestLog, summary.isColdStart = summary.bestCandidateLog, true

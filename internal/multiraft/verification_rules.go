@@ -122,6 +122,19 @@ func summarizeAnswers(self uint64, answers map[uint64]*ReplicaAnswer) (summary a
 	return summary
 }
 
+// isHistoryForgotten reports whether a quorum of the voters runs in terms below that of the last entry of self. A quorum has
+// elected that entry's leader, so its disks were restored since. The term of self must not reach them: it can be in a
+// later restart epoch, where its log would win an election, or be followed without a comparison.
+func isHistoryForgotten(self uint64, answers map[uint64]*ReplicaAnswer) bool {
+	own, behindCount := answers[self], 0
+	for _, voter := range own.Voters {
+		if answer := answers[voter]; answer.isVerified() && answer.Term < own.LastTerm {
+			behindCount++
+		}
+	}
+	return 2*behindCount > len(own.Voters)
+}
+
 // includesHolder reports whether any count of voterCount voters include a holder of each committed entry. Half of
 // four or six do not: the other half may be a quorum of the previous configuration.
 func includesHolder(count, voterCount int) bool {

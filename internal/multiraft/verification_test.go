@@ -293,3 +293,38 @@ func TestEmptyEntryOfADeposedLeaderIsNotQuarantined(t *testing.T) {
 	c.waitForReplicas(0, threeNodes...)
 	require.Zero(t, c.getProcess(deposed).quarantinedCopyCount.Load())
 }
+
+// A clock that was ahead has given the lost history a later restart epoch than the running group has.
+func TestDiskOfALostHistoryWithALaterEpochIsQuarantined(t *testing.T) {
+	c := newRunningCluster(t, 0)
+	c.waitForReplicas(0, threeNodes...)
+	disks := map[ids.NodeID]*vfs.MemFS{}
+	for _, node := range threeNodes {
+		disks[node] = c.stopNode(node)
+	}
+	for _, node := range threeNodes {
+		p := c.openNode(node, disks[node].CrashClone(vfs.CrashCloneCfg{}))
+		group := p.host.GetGroup(0)
+		group.log.hardState.Term = getColdStartTerm(0, time.Now().Add(time.Hour), 0)
+		require.NoError(t, group.resetRawNode())
+		group.term = group.log.hardState.Term
+		c.startHost(node, p)
+	}
+	c.commitCommands(0, 2)
+	c.waitForReplicas(0, threeNodes...)
+	laterDisk := c.stopNode(node1)
+	c.stopNode(node2)
+	c.stopNode(node3)
+	for _, node := range threeNodes {
+		c.startNode(node, disks[node])
+	}
+	c.waitForLeader(threeNodes...)
+	waitUntil(t, "node2 and node3 are verified", func() bool { return c.getGroup(node2, 0).IsVerified() && c.getGroup(node3, 0).IsVerified() })
+
+	c.stopNode(node1)
+	c.startNode(node1, laterDisk)
+	waitUntil(t, "node1 requests its quarantine", func() bool { return c.getGroup(node1, 0).GetQuarantineReason() != "" })
+	c.waitForLeader(node2, node3)
+	require.Empty(t, c.getGroup(node2, 0).GetQuarantineReason()+c.getGroup(node3, 0).GetQuarantineReason())
+	c.takeViolations() // The two histories differ.
+}

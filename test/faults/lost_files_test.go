@@ -88,3 +88,20 @@ func TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration(t *testing.T) {
 	require.Equal(t, 1, s.WaitForSuccess("b", s.NewRead(id)).Result.Version)
 	s.FinishScenario()
 }
+
+func TestDeclarationAcceptsNoLostFileThatAnEnvelopeStillLists(t *testing.T) {
+	s := &fixture{scenario.Start(t, func(options *testcluster.Options) { options.ShardCount = 1 }), t}
+	document := history.NewFile(scenario.SmallFileSize)
+	id := s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID
+	s.DamageCopies(document, scenario.CorruptCopy, "a1", "a2", "a3", "b1", "b2", "b3")
+	s.RequireRefusals("b", s.NewRead(id))
+	s.WaitForStatus("b", "reports the loss", func(status client.SiteStatus) bool { return status.FilesLost == 1 })
+	s.InjectFaults("wipe a")
+	s.WaitUntil("site b has declared site a destroyed", func() error {
+		_, err := s.GetOperator().DeclarePeerDestroyed(t.Context(), "b")
+		return err
+	})
+	hashes, err := s.GetOperator().AcceptLostFiles(t.Context(), "b")
+	require.NoError(t, err)
+	require.Equal(t, []string{document.Hash.String()}, hashes, "the declaration has accepted the lost file")
+}

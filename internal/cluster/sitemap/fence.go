@@ -120,7 +120,7 @@ func (m *Manager) EndAutomaticFence(ctx context.Context) error {
 		if !successor.hasAutomaticFence() || m.cache.getMap().pendingFence != nil {
 			return errNoAutomaticFence
 		}
-		successor.setMode(cmp.Or(storeapi.SiteMode(successor.ModeAfterSpaceFence), storeapi.ModeActive))
+		successor.restoreModeBeforeFence()
 		return nil
 	})
 }
@@ -132,6 +132,10 @@ func (m *Map) HasAutomaticFence() bool {
 
 func (r *MapRecord) hasAutomaticFence() bool {
 	return r.ModeAfterSpaceFence != "" || r.IsFencedForQuorums
+}
+
+func (r *MapRecord) restoreModeBeforeFence() {
+	r.setMode(cmp.Or(storeapi.SiteMode(r.ModeAfterSpaceFence), storeapi.ModeActive))
 }
 
 func (r *MapRecord) setMode(mode storeapi.SiteMode) {

@@ -219,10 +219,10 @@ func (m *Manager) RetireShard(ctx context.Context, shard ids.Shard, generation u
 	})
 }
 
-// endQuorumFence reports whether it has resumed a site that had fenced itself with CauseLostQuorums.
+// endQuorumFence reports whether it has ended a fence with CauseLostQuorums.
 func (r *MapRecord) endQuorumFence() (hasChanged bool) {
 	if hasChanged = r.IsFencedForQuorums; hasChanged {
-		r.setMode(storeapi.ModeActive)
+		r.restoreModeBeforeFence()
 	}
 	return hasChanged
 }

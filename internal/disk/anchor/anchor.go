@@ -1,17 +1,20 @@
 // Package anchor keeps a few numbers about a process's data directory in a file outside it, so that a start on an old or
 // empty directory is detected without any other process. journal/anchor-file.md gives the reasons and the limits.
 //
-// An anchor can only show that a directory is old. So no failure of the file is fatal, and a record that is missing, damaged
-// or another process's reads as zeros.
+// No failure of the file is fatal. A record that is missing, damaged or another process's reads as zeros, and a
+// StampedFile that has missed a write counts as a restored copy.
 package anchor
 
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,11 +46,13 @@ type File struct {
 		Sync() error
 	}
 	readIdentity func() Identity
-	ownerHash    uint64
-	wakeSyncer   chan struct{}
-	stop         context.CancelFunc
-	syncer       sync.WaitGroup
-	warning      sync.Once
+	// remove durably deletes the file, unless it could not be opened.
+	remove     func() error
+	ownerHash  uint64
+	wakeSyncer chan struct{}
+	stop       context.CancelFunc
+	syncer     sync.WaitGroup
+	hasFailed  atomic.Bool
 }
 
 // Open is OpenOn for the operating system.
@@ -59,10 +64,13 @@ func OpenOn(fileSystem vfs.FS, identify Identifier, path, owner string) *File {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &File{file: file, ownerHash: xxh3.HashString(owner), wakeSyncer: make(chan struct{}, 1), stop: stop}
 	f.readIdentity = func() Identity { return identify(file) }
-	if err != nil {
-		f.file, f.readIdentity = (*os.File)(nil), func() Identity { return Identity{} }
+	f.remove = func() error {
+		return errors.Join(fileSystem.Remove(path), atomicfile.SyncPath(fileSystem, filepath.Dir(path)))
 	}
-	f.logFirstError(err)
+	if err != nil {
+		f.file, f.readIdentity, f.remove = (*os.File)(nil), func() Identity { return Identity{} }, func() error { return nil }
+	}
+	f.recordError(err)
 	f.syncer.Go(func() { f.runSyncer(ctx) })
 	return f
 }
@@ -71,8 +79,8 @@ func OpenOn(fileSystem vfs.FS, identify Identifier, path, owner string) *File {
 func (f *File) Close() {
 	f.stop()
 	f.syncer.Wait()
-	f.logFirstError(f.file.Sync())
-	f.logFirstError(f.file.Close())
+	f.recordError(f.file.Sync())
+	f.recordError(f.file.Close())
 }
 
 // ReadRecord returns zeros unless the slot at index is intact.
@@ -88,15 +96,17 @@ func (f *File) ReadRecord(index int) (record Record) {
 }
 
 // WriteRecord does not wait for the disk. The record survives the end of the process at once.
-func (f *File) WriteRecord(index int, record Record) {
+func (f *File) WriteRecord(index int, record Record) { f.recordError(f.writeSlot(index, record)) }
+
+func (f *File) writeSlot(index int, record Record) error {
 	var slot [slotSize]byte
 	for field, value := range record {
 		binary.LittleEndian.PutUint64(slot[8*field:], value)
 	}
 	binary.LittleEndian.PutUint64(slot[recordSize:], f.computeChecksum(index, &slot))
 	_, err := f.file.WriteAt(slot[:], int64(index)*slotSize)
-	f.logFirstError(err)
 	syncutil.Notify(f.wakeSyncer)
+	return err
 }
 
 func (f *File) computeChecksum(index int, slot *[slotSize]byte) uint64 {
@@ -109,15 +119,13 @@ func (f *File) runSyncer(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-f.wakeSyncer:
-			f.logFirstError(f.file.Sync())
+			f.recordError(f.file.Sync())
 		}
 	}
 }
 
-func (f *File) logFirstError(err error) {
-	if err != nil {
-		f.warning.Do(func() {
-			slog.Warn("cannot write the anchor file, so only other processes can detect an old data directory", "error", err)
-		})
+func (f *File) recordError(err error) {
+	if err != nil && !f.hasFailed.Swap(true) {
+		slog.Warn("cannot write the anchor file, so only other processes can detect an old data directory", "error", err)
 	}
 }

@@ -1,7 +1,8 @@
 package anchor
 
 import (
-	"sync/atomic"
+	"log/slog"
+	"sync"
 	"time"
 )
 
@@ -15,6 +16,9 @@ const (
 // invalidStamp matches no file. It differs from the zeros in the file of a release that wrote no stamp.
 var invalidStamp = Record{0, 0, 1}
 
+// failedStamp marks a file that has missed a write. No statement of the operator overrides it.
+var failedStamp = Record{0, 0, 2}
+
 // StampedFile is a File that detects whether it may itself be a restored copy. Its stamp holds the hash of the kernel's
 // boot id, the file's inode number and the time of the last write. The restore of a machine changes the first, and
 // that of the file changes its inode or its change time.
@@ -24,8 +28,11 @@ type StampedFile struct {
 	// bootHash is 0 if the kernel has no boot id.
 	bootHash, inode uint64
 	mayBeRestored   bool
-	isStamping      atomic.Bool
-	lastStampTime   atomic.Int64
+
+	// mutex orders the writes, so that no stamp follows failedStamp.
+	mutex                     sync.Mutex
+	isStamping, isInvalidated bool
+	lastStampTime             int64
 }
 
 // NewStampedFile must precede all writes to file. It reserves the record at stampIndex.
@@ -35,13 +42,13 @@ func NewStampedFile(file *File, stampIndex int, isStampExpected, isNeverRestored
 	identity := file.readIdentity()
 	f := &StampedFile{file: file, stampIndex: stampIndex, bootHash: identity.BootHash, inode: identity.Inode}
 	stamp := file.ReadRecord(stampIndex)
-	needsNoStamp := (isNeverRestored || !isStampExpected && stamp == Record{}) && file.ReadRecord(0) != Record{}
+	needsNoStamp := (isNeverRestored || !isStampExpected && stamp == Record{}) && stamp != failedStamp && file.ReadRecord(0) != Record{}
 	isStampCurrent := f.bootHash != 0 && stamp[0] == f.bootHash && time.Duration(identity.ChangeTime.UnixNano()-int64(stamp[2])).Abs() < maxStampAge
 	isStampValid := isStampCurrent && stamp[1] == f.inode
 	if f.mayBeRestored = !isStampValid && !needsNoStamp; !f.mayBeRestored {
 		f.StartStamping()
 	} else {
-		file.WriteRecord(stampIndex, invalidStamp)
+		f.WriteRecord(stampIndex, invalidStamp)
 	}
 	return f
 }
@@ -51,25 +58,42 @@ func (f *StampedFile) MayBeRestored() bool { return f.mayBeRestored }
 
 // StartStamping declares that the file is up to date. Until then, MayBeRestored stays true across restarts.
 func (f *StampedFile) StartStamping() {
-	f.isStamping.Store(true)
-	f.renewStamp()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isStamping = true
+	f.renewStampLocked()
 }
 
 // ReadRecord is File.ReadRecord.
 func (f *StampedFile) ReadRecord(index int) Record { return f.file.ReadRecord(index) }
 
-// WriteRecord is File.WriteRecord.
+// WriteRecord is File.WriteRecord. After any failed write or sync, MayBeRestored is true at the next start.
 func (f *StampedFile) WriteRecord(index int, record Record) {
-	f.renewStamp()
-	f.file.WriteRecord(index, record)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.renewStampLocked()
+	if f.file.WriteRecord(index, record); f.file.hasFailed.Load() && !f.isInvalidated {
+		f.invalidateLocked()
+	}
 }
 
-func (f *StampedFile) renewStamp() {
-	if !f.isStamping.Load() {
+// invalidateLocked keeps the file if it can, because its records may still show that a disk is old or lost.
+func (f *StampedFile) invalidateLocked() {
+	f.isInvalidated = true
+	if f.file.writeSlot(f.stampIndex, failedStamp) == nil {
 		return
 	}
-	if now := time.Now().UnixNano(); time.Duration(now-f.lastStampTime.Load()).Abs() >= stampInterval {
-		f.lastStampTime.Store(now)
+	if err := f.file.remove(); err != nil {
+		slog.Error("cannot invalidate the anchor file, which lacks a write; delete it before the next start", "error", err)
+	}
+}
+
+func (f *StampedFile) renewStampLocked() {
+	if !f.isStamping || f.isInvalidated {
+		return
+	}
+	if now := time.Now().UnixNano(); time.Duration(now-f.lastStampTime).Abs() >= stampInterval {
+		f.lastStampTime = now
 		f.file.WriteRecord(f.stampIndex, Record{f.bootHash, f.inode, uint64(now)})
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/multiraft"
-	"serafin.example/store/internal/records/crosssite"
 	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/recovery/quarantine"
 )
@@ -22,8 +21,8 @@ const sourceQueryTimeout = time.Second
 // sourceState is this node's progress with one quarantined replica.
 type sourceState struct {
 	quarantine.Replica
-	// getSummary reads the replica at its first call. protocol is nil if the replica is empty or unreadable.
-	getSummary                                    func() (protocol *crosssite.State, lastTerm uint64)
+	// getSummary reads the replica at its first call. header has no Protocol if the replica is empty or unreadable.
+	getSummary                                    func() (header *shard.Header, lastTerm uint64)
 	isStarted, areVoidedCreatesMerged, isDeferred atomic.Bool
 	// isMerged is set for a replica that is kept although no other waits for it: it is damaged, or awaitsFiles.
 	isMerged atomic.Bool
@@ -48,7 +47,7 @@ func (s *Service) listStates() (states []*sourceState) {
 	for _, replica := range s.options.Quarantine.ListReplicas() {
 		state := previous[replica]
 		if state == nil {
-			state = &sourceState{Replica: replica, getSummary: sync.OnceValues(func() (*crosssite.State, uint64) { return s.readSummary(replica) })}
+			state = &sourceState{Replica: replica, getSummary: sync.OnceValues(func() (*shard.Header, uint64) { return s.readSummary(replica) })}
 			// No shard of this cluster can take the steps of such a group, and none may take those that only a follower has computed.
 			state.isMerged.Store(int(replica.Group) >= s.options.ShardCount || replica.Reason == multiraft.ReasonUnexposedDivergence)
 		}
@@ -58,14 +57,14 @@ func (s *Service) listStates() (states []*sourceState) {
 }
 
 // readSummary ignores damage, which the merge reports.
-func (s *Service) readSummary(replica quarantine.Replica) (protocol *crosssite.State, lastTerm uint64) {
+func (s *Service) readSummary(replica quarantine.Replica) (header *shard.Header, lastTerm uint64) {
 	reader, err := s.options.Quarantine.OpenReplica(replica)
 	if err != nil {
-		return nil, 0
+		return &shard.Header{}, 0
 	}
 	defer reader.Close()
 	lastTerm, _ = reader.ReadLastTerm()
-	return s.openCopy(replica, reader, nil).GetHeader().Protocol, lastTerm
+	return s.openCopy(replica, reader, nil).GetHeader(), lastTerm
 }
 
 func (s *Service) openCopy(replica quarantine.Replica, reader shard.SourceReader, readLiveSteps shard.StepReader) *shard.ReplicaCopy {
@@ -123,9 +122,9 @@ func (s *Service) CheckQuarantinesEmpty(ctx context.Context) error {
 
 func (s *Service) describeSource(state *sourceState) shard.Source {
 	isMerged := state.isMerged.Load()
-	protocol, lastTerm := state.getSummary()
+	header, lastTerm := state.getSummary()
 	return shard.Source{
-		Node: s.options.Transport.GetSelf(), Protocol: protocol, IsDamaged: state.IsDamaged || isMerged, IsMerged: isMerged,
+		Node: s.options.Transport.GetSelf(), Protocol: header.Protocol, IsDamaged: state.IsDamaged || isMerged, IsMerged: isMerged,
 		LastTerm: lastTerm, AreVoidedCreatesMerged: state.areVoidedCreatesMerged.Load(), IsDeferred: state.isDeferred.Load(),
 		Generation: state.Generation, Incarnation: state.Member.Incarnation, IsDiskCompared: !state.IsOldCopy && s.options.IsDiskCompared(state.StoreID),
 		IsTailCopy: state.Reason == multiraft.ReasonOverwrittenTail,

@@ -60,7 +60,7 @@ func (l *findingList) addMergeFindings(report *Report) {
 				"%d quarantined replicas at site %s have lost steps whose files neither site has. Their envelopes are served without those steps.", count, site.Site)
 		}
 		if count := site.Quarantine.DamagedCount - site.Quarantine.AwaitingFilesCount; count > 0 {
-			l.addFinding(SeverityWarning, "quarantine_damaged", "They are deleted once the site is repaired without loss, or by "+deletion+".",
+			l.addFinding(SeverityWarning, "quarantine_damaged", "They are deleted once the site is repaired, unless it has reported a loss since their last write. Then repair or copy them, and run "+deletion+".",
 				"%d damaged replicas are kept in quarantine at site %s. Their readable steps are merged.", count, site.Site)
 		}
 		lossAction := "Start the nodes on any earlier disks that are left. If there are none, run " + acknowledgement + "."

@@ -85,7 +85,7 @@ func New(options Options) *Coordinator {
 			Shards: options.Shards, SubmitOperation: shards.submitOperation, CheckServing: view.checkNotFencedOrIsolated, CountNodes: view.countNodes,
 		}),
 		BulkSender:       &BulkSender{shards, envelopes, scheduler},
-		SiteController:   newSiteController(view, status),
+		SiteController:   newSiteController(view, status, records),
 		StatusAggregator: status,
 		fileRecords:      records,
 	}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"serafin.example/store/internal/base/ids"
@@ -38,6 +39,28 @@ func checkPeerHasRecords(local, peer *Summary, peerSite ids.Site) error {
 		}
 	}
 	return nil
+}
+
+// acceptUnlistedLosses follows a declaration, which has removed the steps of the files that only the destroyed site had.
+// It leaves a lost file that an envelope still lists to AcceptLostFiles. After a failure the status still shows all of them.
+func (c *SiteController) acceptUnlistedLosses(ctx context.Context) {
+	summary := c.status.sumNodeSummaries(false)
+	var unlisted []ids.FileKey
+	for page := range slices.Chunk(ids.SplitFileKeySet(summary.LostFileKeys), shard.MaxCleanupKeys) {
+		found, err := c.records.findSiteReferences(ctx, newFileRequest(page))
+		if err != nil {
+			return
+		}
+		for index, key := range page {
+			if !found.IsReferenced[index] {
+				unlisted = append(unlisted, key)
+			}
+		}
+	}
+	hashes, _ := c.acceptReportedLosses(ctx, &Summary{NodeCount: summary.NodeCount, LostFileKeys: ids.JoinFileKeys(unlisted)})
+	for _, hash := range hashes {
+		slog.Warn("gave up a lost file that no envelope lists", "sha256", hash.String())
+	}
 }
 
 // acceptReportedLosses has every node store the decision, since any may lead the shard that owes a file, or serve its record.

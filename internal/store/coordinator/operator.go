@@ -26,11 +26,12 @@ const (
 // SiteController drains, fences and resumes this site, and gives up on a destroyed peer or on lost files.
 type SiteController struct {
 	*siteView
-	status *StatusAggregator
+	status  *StatusAggregator
+	records *fileRecords
 }
 
-func newSiteController(view *siteView, status *StatusAggregator) *SiteController {
-	c := &SiteController{view, status}
+func newSiteController(view *siteView, status *StatusAggregator, records *fileRecords) *SiteController {
+	c := &SiteController{view, status, records}
 	c.options.Transport.MarkOperatorMethod(methodDeclareDestroyed)
 	c.handleInBackground(methodDeclareDestroyed, transport.ScopeSite, c.serveDeclaration)
 	c.handleInBackground(methodAcceptLostFiles, transport.ScopeSite, c.serveLossAcceptance)
@@ -107,8 +108,7 @@ func (c *SiteController) DeclarePeerDestroyed(ctx context.Context) (storeapi.Dec
 	if isPeerSilent {
 		c.options.Shards.DeferDeclaration(ctx)
 	}
-	// The steps that listed these files are gone. After a failure the status still shows them.
-	_, _ = c.acceptReportedLosses(ctx, c.status.sumNodeSummaries(false))
+	c.acceptUnlistedLosses(ctx)
 	return report, nil
 }
 
