@@ -11,8 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/recovery/merge"
 	"serafin.example/store/internal/server/adminapi"
 	"serafin.example/store/test/scenario"
@@ -83,5 +85,27 @@ func TestBothVotersOfAReceiptHaveRecordedTheDetachment(t *testing.T) {
 				return errors.Join(err, file.Close())
 			}))
 		}
+	}, useOneShard)
+}
+
+// Site a cannot tell a step that never reached it from one that it has shown, and then forgotten in a restore.
+func TestRebootedSiteTakesOverAnUnmirroredLogOnlyAfterAConfirmation(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		id := s.CreateEnvelope("b")
+		s.InjectFaults("hold bulk")
+		signature := startAttempt(s, "b", s.NewAction(id, client.StepSign, history.NewFile(scenario.SmallFileSize)))
+		time.Sleep(200 * time.Millisecond) // The step is in the log, and its file has not crossed.
+		s.InjectFaults("power-off a", "power-off b")
+		<-signature
+		// Without the witness, site b stays unconfirmed until site a is confirmed.
+		s.InjectFaults("cut b witness", "start a", "start b")
+		time.Sleep(unaidedRecoveryTimeout)
+		s.InjectFaults("kill b", "heal")
+		time.Sleep(unaidedRecoveryTimeout)
+		s.CreateEnvelope("a")
+		s.RequireUnavailable("a", id)
+		require.NoError(t, recoverSiteA(t, s, true, false))
+		s.ViewEnvelope("a", id)
+		require.True(t, hasLossFinding(t, s))
 	}, useOneShard)
 }

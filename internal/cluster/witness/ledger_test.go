@@ -275,3 +275,24 @@ func TestTakeoverWithoutBarredNumberBarsPeerUntilResync(t *testing.T) {
 		require.Equal(t, failover.GrantSolo, requestSolo(l, siteB, 9, 1))
 	}
 }
+
+func TestAnswerToALaterQueryOfAnotherWitnessRestartsTheQuery(t *testing.T) {
+	for name, presentNumber := range map[string]func(*Ledger, uint64){
+		"request": func(l *Ledger, number uint64) {
+			require.Equal(t, failover.GrantNone, l.DecideGrant(siteB, failover.GrantRequest{DetachNumber: 1, QueryNumber: number}, true).Kind)
+		},
+		"report": func(l *Ledger, number uint64) {
+			l.CheckCounter(b1, l.GetCounter()+1)
+			l.RecordReport(siteB, 0, l.GetNonce(), failover.Report{QueryNumber: number})
+		},
+	} {
+		l := newRecoveredLedger()
+		laterNumber := l.GetCounter() + 1000
+		presentNumber(l, laterNumber)
+		require.Equal(t, failover.TrustNone, l.GetTrust(), name)
+		require.Greater(t, l.GetQueryNumber(), laterNumber, name)
+		answerQuery(l, siteA, 0)
+		answerQuery(l, siteB, 0)
+		require.Equal(t, failover.GrantSolo, l.DecideGrant(siteB, failover.GrantRequest{DetachNumber: 1, QueryNumber: l.GetQueryNumber()}, false).Kind, name)
+	}
+}

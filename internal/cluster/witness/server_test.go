@@ -58,7 +58,7 @@ func (c *testCluster) startClient(node ids.NodeID, site *testSite) {
 	var err error
 	site.Client, err = NewClient(ClientOptions{
 		Transport: c.network.StartTransport(node), DB: site.db, ShardCount: testShardCount, SetSilent: func(bool) {}, SetPeerHeard: func(bool) {},
-		GetReport: func(_ ids.Shard, done func(failover.Report)) {
+		GetReport: func(_ ids.Shard, _ uint64, done func(failover.Report)) {
 			done(failover.Report{DetachNumber: site.detachNumber.Load()})
 		},
 	})

@@ -99,6 +99,7 @@ type QueryAnswer struct {
 	WitnessCounter       uint64                 `protobuf:"varint,3,opt,name=witness_counter,json=witnessCounter,proto3" json:"witness_counter,omitempty"`
 	AreTakeoversIngested bool                   `protobuf:"varint,4,opt,name=are_takeovers_ingested,json=areTakeoversIngested,proto3" json:"are_takeovers_ingested,omitempty"`
 	BarredNumber         uint64                 `protobuf:"varint,5,opt,name=barred_number,json=barredNumber,proto3" json:"barred_number,omitempty"`
+	QueryNumber          uint64                 `protobuf:"varint,6,opt,name=query_number,json=queryNumber,proto3" json:"query_number,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -168,6 +169,13 @@ func (x *QueryAnswer) GetBarredNumber() uint64 {
 	return 0
 }
 
+func (x *QueryAnswer) GetQueryNumber() uint64 {
+	if x != nil {
+		return x.QueryNumber
+	}
+	return 0
+}
+
 type ShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -175,6 +183,7 @@ type ShardRequest struct {
 	Closed        uint64                 `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
 	WantsTakeover bool                   `protobuf:"varint,4,opt,name=wants_takeover,json=wantsTakeover,proto3" json:"wants_takeover,omitempty"`
 	BarredNumber  uint64                 `protobuf:"varint,5,opt,name=barred_number,json=barredNumber,proto3" json:"barred_number,omitempty"`
+	QueryNumber   uint64                 `protobuf:"varint,6,opt,name=query_number,json=queryNumber,proto3" json:"query_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +253,13 @@ func (x *ShardRequest) GetBarredNumber() uint64 {
 	return 0
 }
 
+func (x *ShardRequest) GetQueryNumber() uint64 {
+	if x != nil {
+		return x.QueryNumber
+	}
+	return 0
+}
+
 type HeartbeatReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Counter uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
@@ -257,8 +273,10 @@ type HeartbeatReply struct {
 	Grants []*ShardGrant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
 	// True if the heartbeats of most nodes of the other site arrive, and that site is not fenced. It only delays a verdict.
 	IsPeerSiteHeard bool `protobuf:"varint,6,opt,name=is_peer_site_heard,json=isPeerSiteHeard,proto3" json:"is_peer_site_heard,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The counter at the start of the query. Absent unless there are queried shards.
+	QueryNumber   uint64 `protobuf:"varint,7,opt,name=query_number,json=queryNumber,proto3" json:"query_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -331,6 +349,13 @@ func (x *HeartbeatReply) GetIsPeerSiteHeard() bool {
 		return x.IsPeerSiteHeard
 	}
 	return false
+}
+
+func (x *HeartbeatReply) GetQueryNumber() uint64 {
+	if x != nil {
+		return x.QueryNumber
+	}
+	return 0
 }
 
 type ShardGrant struct {
@@ -961,19 +986,21 @@ const file_internal_cluster_witness_witness_proto_rawDesc = "" +
 	"\vquery_nonce\x18\x02 \x01(\x06R\n" +
 	"queryNonce\x129\n" +
 	"\aanswers\x18\x03 \x03(\v2\x1f.serafin.witness.v1.QueryAnswerR\aanswers\x12<\n" +
-	"\brequests\x18\x04 \x03(\v2 .serafin.witness.v1.ShardRequestR\brequests\"\xcc\x01\n" +
+	"\brequests\x18\x04 \x03(\v2 .serafin.witness.v1.ShardRequestR\brequests\"\xef\x01\n" +
 	"\vQueryAnswer\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rdetach_number\x18\x02 \x01(\x04R\fdetachNumber\x12'\n" +
 	"\x0fwitness_counter\x18\x03 \x01(\x04R\x0ewitnessCounter\x124\n" +
 	"\x16are_takeovers_ingested\x18\x04 \x01(\bR\x14areTakeoversIngested\x12#\n" +
-	"\rbarred_number\x18\x05 \x01(\x04R\fbarredNumber\"\xad\x01\n" +
+	"\rbarred_number\x18\x05 \x01(\x04R\fbarredNumber\x12!\n" +
+	"\fquery_number\x18\x06 \x01(\x04R\vqueryNumber\"\xd0\x01\n" +
 	"\fShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rdetach_number\x18\x02 \x01(\x04R\fdetachNumber\x12\x16\n" +
 	"\x06closed\x18\x03 \x01(\x04R\x06closed\x12%\n" +
 	"\x0ewants_takeover\x18\x04 \x01(\bR\rwantsTakeover\x12#\n" +
-	"\rbarred_number\x18\x05 \x01(\x04R\fbarredNumber\"\xfc\x01\n" +
+	"\rbarred_number\x18\x05 \x01(\x04R\fbarredNumber\x12!\n" +
+	"\fquery_number\x18\x06 \x01(\x04R\vqueryNumber\"\x9f\x02\n" +
 	"\x0eHeartbeatReply\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x1f\n" +
 	"\vquery_nonce\x18\x02 \x01(\x06R\n" +
@@ -981,7 +1008,8 @@ const file_internal_cluster_witness_witness_proto_rawDesc = "" +
 	"\x0equeried_shards\x18\x03 \x03(\rR\rqueriedShards\x12#\n" +
 	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\x126\n" +
 	"\x06grants\x18\x05 \x03(\v2\x1e.serafin.witness.v1.ShardGrantR\x06grants\x12+\n" +
-	"\x12is_peer_site_heard\x18\x06 \x01(\bR\x0fisPeerSiteHeard\"n\n" +
+	"\x12is_peer_site_heard\x18\x06 \x01(\bR\x0fisPeerSiteHeard\x12!\n" +
+	"\fquery_number\x18\a \x01(\x04R\vqueryNumber\"n\n" +
 	"\n" +
 	"ShardGrant\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12#\n" +

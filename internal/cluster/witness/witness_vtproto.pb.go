@@ -117,6 +117,11 @@ func (m *QueryAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueryNumber))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.BarredNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarredNumber))
 		i--
@@ -180,6 +185,11 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueryNumber))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.BarredNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarredNumber))
 		i--
@@ -242,6 +252,11 @@ func (m *HeartbeatReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueryNumber))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsPeerSiteHeard {
 		i--
@@ -909,6 +924,9 @@ func (m *QueryAnswer) SizeVT() (n int) {
 	if m.BarredNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarredNumber))
 	}
+	if m.QueryNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueryNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -933,6 +951,9 @@ func (m *ShardRequest) SizeVT() (n int) {
 	}
 	if m.BarredNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarredNumber))
+	}
+	if m.QueryNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueryNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -968,6 +989,9 @@ func (m *HeartbeatReply) SizeVT() (n int) {
 	}
 	if m.IsPeerSiteHeard {
 		n += 2
+	}
+	if m.QueryNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueryNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1452,6 +1476,25 @@ func (m *QueryAnswer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueryNumber", wireType)
+			}
+			m.QueryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueryNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1595,6 +1638,25 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BarredNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueryNumber", wireType)
+			}
+			m.QueryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueryNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1829,6 +1891,25 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPeerSiteHeard = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueryNumber", wireType)
+			}
+			m.QueryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueryNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

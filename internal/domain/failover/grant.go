@@ -26,6 +26,8 @@ type GrantRequest struct {
 	WantsTakeover        bool
 	// BarredNumber is the highest detach number of the peer that the takeover must bar, or 0 for all.
 	BarredNumber uint64
+	// QueryNumber is the highest of any witness's query that the shard has answered. It is 0 below cluster version 6.
+	QueryNumber uint64
 }
 
 // Grant is the best kind that the rules allow for a GrantRequest.
@@ -42,6 +44,8 @@ type Report struct {
 	// GrantRequest. A site that sets either takes over under no grant that it requested before this report.
 	AreTakeoversIngested bool
 	BarredNumber         uint64
+	// QueryNumber is as in GrantRequest.
+	QueryNumber uint64
 }
 
 // Trust says how far the numbers of a shard can be relied on.

@@ -781,8 +781,12 @@ type Recovery struct {
 	HasRunAlone bool `protobuf:"varint,162,opt,name=has_run_alone,json=hasRunAlone,proto3" json:"has_run_alone,omitempty"`
 	// has_run_alone at the last cold start.
 	HadRunAloneAtRestart bool `protobuf:"varint,163,opt,name=had_run_alone_at_restart,json=hadRunAloneAtRestart,proto3" json:"had_run_alone_at_restart,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From cluster version 6: the highest number of a witness's query that the group has answered.
+	WitnessQueryNumber uint64 `protobuf:"varint,170,opt,name=witness_query_number,json=witnessQueryNumber,proto3" json:"witness_query_number,omitempty"`
+	// From cluster version 6: is_loss_possible was set without a report of loss.
+	IsLossUnreported bool `protobuf:"varint,171,opt,name=is_loss_unreported,json=isLossUnreported,proto3" json:"is_loss_unreported,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -990,6 +994,20 @@ func (x *Recovery) GetHadRunAloneAtRestart() bool {
 	return false
 }
 
+func (x *Recovery) GetWitnessQueryNumber() uint64 {
+	if x != nil {
+		return x.WitnessQueryNumber
+	}
+	return 0
+}
+
+func (x *Recovery) GetIsLossUnreported() bool {
+	if x != nil {
+		return x.IsLossUnreported
+	}
+	return false
+}
+
 // RecoveryChange changes a State's Recovery. Absent and zero fields change nothing.
 type RecoveryChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1020,9 +1038,12 @@ type RecoveryChange struct {
 	AddedDoubts []*BirthRange `protobuf:"bytes,160,rep,name=added_doubts,json=addedDoubts,proto3" json:"added_doubts,omitempty"`
 	EndsDoubts  bool          `protobuf:"varint,161,opt,name=ends_doubts,json=endsDoubts,proto3" json:"ends_doubts,omitempty"`
 	// Sets Recovery.has_run_alone if the site is detached.
-	IsPeerGone    bool `protobuf:"varint,162,opt,name=is_peer_gone,json=isPeerGone,proto3" json:"is_peer_gone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPeerGone bool `protobuf:"varint,162,opt,name=is_peer_gone,json=isPeerGone,proto3" json:"is_peer_gone,omitempty"`
+	// Raises Recovery.witness_query_number.
+	WitnessQueryNumber uint64 `protobuf:"varint,170,opt,name=witness_query_number,json=witnessQueryNumber,proto3" json:"witness_query_number,omitempty"`
+	IsLossUnreported   *bool  `protobuf:"varint,171,opt,name=is_loss_unreported,json=isLossUnreported,proto3,oneof" json:"is_loss_unreported,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RecoveryChange) Reset() {
@@ -1184,6 +1205,20 @@ func (x *RecoveryChange) GetEndsDoubts() bool {
 func (x *RecoveryChange) GetIsPeerGone() bool {
 	if x != nil {
 		return x.IsPeerGone
+	}
+	return false
+}
+
+func (x *RecoveryChange) GetWitnessQueryNumber() uint64 {
+	if x != nil {
+		return x.WitnessQueryNumber
+	}
+	return 0
+}
+
+func (x *RecoveryChange) GetIsLossUnreported() bool {
+	if x != nil && x.IsLossUnreported != nil {
+		return *x.IsLossUnreported
 	}
 	return false
 }
@@ -1493,7 +1528,8 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\x12peer_kept_position\x18h \x01(\x04R\x10peerKeptPosition\x122\n" +
 	"\x15has_abandoned_creates\x18i \x01(\bR\x13hasAbandonedCreates\x12:\n" +
 	"\brecovery\x18\x12 \x01(\v2\x1e.serafin.crosssite.v1.RecoveryR\brecoveryB\x19\n" +
-	"\x17_partial_grant_position\"\xab\t\n" +
+	"\x17_partial_grant_position\"\x8d\n" +
+	"\n" +
 	"\bRecovery\x12#\n" +
 	"\rrestart_epoch\x18\x01 \x01(\x04R\frestartEpoch\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1e\n" +
@@ -1523,8 +1559,10 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\vpeer_doubts\x18\xa1\x01 \x03(\v2 .serafin.crosssite.v1.BirthRangeR\n" +
 	"peerDoubts\x12#\n" +
 	"\rhas_run_alone\x18\xa2\x01 \x01(\bR\vhasRunAlone\x127\n" +
-	"\x18had_run_alone_at_restart\x18\xa3\x01 \x01(\bR\x14hadRunAloneAtRestartB\x16\n" +
-	"\x14_uncompared_position\"\xb2\a\n" +
+	"\x18had_run_alone_at_restart\x18\xa3\x01 \x01(\bR\x14hadRunAloneAtRestart\x121\n" +
+	"\x14witness_query_number\x18\xaa\x01 \x01(\x04R\x12witnessQueryNumber\x12-\n" +
+	"\x12is_loss_unreported\x18\xab\x01 \x01(\bR\x10isLossUnreportedB\x16\n" +
+	"\x14_uncompared_position\"\xb0\b\n" +
 	"\x0eRecoveryChange\x12!\n" +
 	"\fmirror_floor\x18\x01 \x01(\x04R\vmirrorFloor\x12(\n" +
 	"\rrestart_epoch\x18\x02 \x01(\x04H\x00R\frestartEpoch\x88\x01\x01\x12\x15\n" +
@@ -1548,14 +1586,17 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\vends_doubts\x18\xa1\x01 \x01(\bR\n" +
 	"endsDoubts\x12!\n" +
 	"\fis_peer_gone\x18\xa2\x01 \x01(\bR\n" +
-	"isPeerGoneB\x10\n" +
+	"isPeerGone\x121\n" +
+	"\x14witness_query_number\x18\xaa\x01 \x01(\x04R\x12witnessQueryNumber\x122\n" +
+	"\x12is_loss_unreported\x18\xab\x01 \x01(\bH\x06R\x10isLossUnreported\x88\x01\x01B\x10\n" +
 	"\x0e_restart_epochB\x0e\n" +
 	"\f_peer_run_idB\x15\n" +
 	"\x13_peer_restart_epochB\b\n" +
 	"\x06_trustB\v\n" +
 	"\t_own_holdB\f\n" +
 	"\n" +
-	"_peer_hold\"\xba\x03\n" +
+	"_peer_holdB\x15\n" +
+	"\x13_is_loss_unreported\"\xba\x03\n" +
 	"\aSources\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x1d\n" +

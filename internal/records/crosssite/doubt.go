@@ -21,7 +21,7 @@ func (s *State) MayLackOwnSteps() bool {
 
 // MayLackPeerSteps reports whether the peer may have acknowledged steps that the witness does not protect.
 func (s *State) MayLackPeerSteps() bool {
-	return s.IsMirrorOpen || s.Recovery.GetPeerHold() != Hold_HOLD_NONE
+	return s.IsMirrorOpen || s.Recovery.GetPeerHold() != Hold_HOLD_NONE || s.MayHaveShownUnmirroredSteps()
 }
 
 // IsMerging reports whether the peer must hold envelopes for this site's quarantined replicas.

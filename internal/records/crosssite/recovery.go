@@ -34,6 +34,8 @@ func (s *State) ApplyRecoveryChange(change *RecoveryChange) *Marker {
 		r.UnprovenRunId = r.RunId
 	}
 	r.IsLossPossible = r.IsLossPossible || change.IsLossPossible
+	copyIfPresent(&r.IsLossUnreported, change.IsLossUnreported)
+	r.WitnessQueryNumber = max(r.WitnessQueryNumber, change.WitnessQueryNumber)
 	r.HasRunAlone = r.HasRunAlone || change.IsPeerGone && s.IsDetached
 	r.WasHalted = r.WasHalted || change.Defect == Defect_DEFECT_HALT
 	if change.Defect > r.Defect {
@@ -71,7 +73,7 @@ func (s *State) startRun(runID uint64) {
 	if r.Trust != Trust_TRUST_UNCONFIRMED {
 		r.RestartDetachNumber = s.DetachNumber
 	}
-	r.IsLossPossible = s.getMirrorDoubt() == TakeoverDoubt_TAKEOVER_DOUBT_POSSIBLE_LOSS
+	r.IsLossPossible, r.IsLossUnreported = s.getMirrorDoubt().IsLossPossible(), s.MayHaveShownUnmirroredSteps()
 	r.CompleteMirrorPosition, r.HadRunAloneAtRestart = math.MaxUint64, r.HasRunAlone
 	r.UncomparedPosition = cmp.Or(r.UncomparedPosition, new(s.LogPosition))
 	r.RunId, r.Trust, r.RestartPosition = runID, Trust_TRUST_UNCONFIRMED, s.LogPosition

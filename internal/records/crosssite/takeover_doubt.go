@@ -22,6 +22,12 @@ func (s *State) getMirrorDoubt() TakeoverDoubt {
 	}
 }
 
+// MayHaveShownUnmirroredSteps reports whether the machines may be restored copies that have shown entries of the peer which
+// the mirror lacks, and no loss was reported. A Takeover would then serve those envelopes without these steps.
+func (s *State) MayHaveShownUnmirroredSteps() bool {
+	return s.Recovery.GetIsLossUnreported() && s.getMirrorDoubt().IsPresent()
+}
+
 // startSkipping leaves a skipping mirror unchanged, since the peer voids its steps by the first Takeover.
 func (s *State) startSkipping() {
 	if doubt := s.getMirrorDoubt(); !s.IsSkipping && doubt.IsPresent() {

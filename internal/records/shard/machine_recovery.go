@@ -54,6 +54,9 @@ func (m *machine) replacePeer(reseed *Reseed) *crosssite.State {
 	if m.header.Protocol.HasDefect() && !reseed.PeerSources.GetIsPending() {
 		m.header.addPossibleLoss("the sites' histories differed, and the other site's is lost")
 	}
+	if m.header.Protocol.MayHaveShownUnmirroredSteps() && !reseed.PeerSources.GetIsPending() {
+		m.header.addPossibleLoss(causeOldDisks)
+	}
 	if reseed.PeerSources == nil && len(m.header.Protocol.Recovery.GetPeerDoubts()) > 0 {
 		m.header.addPossibleLoss("the destroyed site had restarted on disks that may be old")
 	}

@@ -160,9 +160,9 @@ func (h *Host) StartCall(id ids.Shard, call *shard.Call, timeout time.Duration, 
 }
 
 // GetWitnessReport implements witness.ClientOptions.GetReport.
-func (h *Host) GetWitnessReport(id ids.Shard, done func(failover.Report)) {
+func (h *Host) GetWitnessReport(id ids.Shard, queryNumber uint64, done func(failover.Report)) {
 	if hosted := h.findReplica(id); hosted != nil {
-		hosted.runTask(func() { hosted.replica.GetWitnessReport(done) })
+		hosted.runTask(func() { hosted.replica.AnswerWitnessQuery(queryNumber, done) })
 	}
 }
 

@@ -21,6 +21,8 @@ type witnessModel struct {
 	*world
 	ledger   *witness.Ledger
 	runCount uint64
+	// formerLedgers holds, by site, an earlier run that still answers the site's requests for grants, and hears only that site.
+	formerLedgers [2]*witness.Ledger
 	// The witness is down before upTime.
 	upTime        time.Duration
 	lastHeardTime [2]time.Duration
@@ -46,6 +48,7 @@ func (m *witnessModel) restartWitness(downtime time.Duration, isWiped bool) {
 	}
 	m.runCount++
 	m.ledger, m.upTime = witness.NewLedger(1, m.runCount, saved), m.now+downtime
+	m.ledger.RaiseCounter(uint64(m.now.Microseconds()))
 	// An operator confirms every other run. The disk is never an old one.
 	if m.runCount%2 == 0 {
 		m.ledger.ConfirmDisk()
@@ -66,19 +69,19 @@ func (m *witnessModel) exchangeHeartbeats() {
 		m.lastHeardTime[sender.id] = m.now
 		m.ledger.AllowSingleAnswer(sender.id)
 		if len(m.ledger.ListQueriedShards(sender.id)) > 0 {
-			m.queryShard(sender, m.ledger.GetNonce())
+			m.queryShard(sender, m.ledger.GetNonce(), m.ledger.GetQueryNumber())
 		}
 	}
 }
 
-func (m *witnessModel) queryShard(queried *site, nonce uint64) {
+func (m *witnessModel) queryShard(queried *site, nonce, queryNumber uint64) {
 	m.exchangeMessage(queried, func() {
 		leader := queried.group.findLeader()
 		if leader == nil {
 			return
 		}
 		leader.postTask(func() {
-			leader.replica.GetWitnessReport(func(report failover.Report) {
+			leader.replica.AnswerWitnessQuery(queryNumber, func(report failover.Report) {
 				m.exchangeMessage(queried, func() { m.ledger.RecordReport(queried.id, 0, nonce, report) })
 			})
 		})
@@ -115,7 +118,11 @@ func callWitness[T any](m *witnessModel, from *site, serve func() T, done func(T
 func (m *witnessModel) requestGrant(from *site, request failover.GrantRequest, done func(failover.Grant)) {
 	callWitness(m, from, func() failover.Grant {
 		isPeerGone := m.now < m.wrongVerdictEndTime || m.now-m.lastHeardTime[from.id.GetPeer()] > witnessSilenceTimeout
-		grant := m.ledger.DecideGrant(from.id, request, isPeerGone)
+		ledger := m.ledger
+		if former := m.formerLedgers[from.id]; former != nil {
+			ledger, isPeerGone = former, true
+		}
+		grant := ledger.DecideGrant(from.id, request, isPeerGone)
 		if grant.Kind != failover.GrantNone {
 			m.isGranted[from.id][request.DetachNumber] = true
 		}

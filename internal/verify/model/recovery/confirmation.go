@@ -220,10 +220,10 @@ func (w *world) runRound(s *site, variant uint8) {
 			IsDeclarationOld:  !s.hasDeclared && w.mutation != oldDeclarationIsTrusted,
 			HasPendingSources: sources.IsPending, IsRecoveryRequested: s.isRecoveryRequested, Homes: w.findHomeEvidence(s, answer, variant),
 		})
-	case !sources.IsPending && w.getConfirmation(s) != failover.ConfirmsNothing && len(r.OwnDoubts) > 0:
+	case !sources.IsPending && w.getConfirmation(s) != failover.ConfirmsNothing && (len(r.OwnDoubts) > 0 || answer == crosssite.PeerSilent && s.protocol.MayHaveShownUnmirroredSteps()):
 		w.reportLoss(s)
 		w.isRollbackUnnoticed = w.isRollbackUnnoticed || s.wasRestored
-		w.applyChange(s, &crosssite.RecoveryChange{EndsDoubts: true})
+		w.applyChange(s, &crosssite.RecoveryChange{EndsDoubts: true, IsLossUnreported: new(false)})
 	case !sources.IsPending:
 		w.applyChange(s, &crosssite.RecoveryChange{OwnHold: new(crosssite.Hold_HOLD_NONE)})
 	case r.OwnHold != crosssite.Hold_HOLD_NONE:
@@ -261,6 +261,9 @@ func (w *world) adoptFindings(s *site, sourceNodes []uint32, findings crosssite.
 		// A reboot on current disks cannot be told from a restore. injectFault has already counted a real one.
 		if holds.IsLossPossible = findings.MayLackConfirmations(); holds.IsLossPossible && !s.isOld {
 			w.majorFaultCount++
+		}
+		if w.mutation != rebootedSiteTakesOver {
+			holds.IsLossUnreported = findings.JudgeUnreportedLoss(adopted)
 		}
 		if s.decided = (&decision{trust: adopted.Trust}); adopted.IsLossPossible && w.mutation != recoverHidesLoss {
 			w.reportLoss(s)

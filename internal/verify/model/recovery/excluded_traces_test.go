@@ -16,17 +16,15 @@ func TestCreateWhoseWithdrawalWasDestroyedIsNotRestored(t *testing.T) {
 	require.False(t, w.sites[ids.SiteA].getStoredSteps().hasAll(createOfSiteB), "the key has a second envelope")
 }
 
-// Site a acknowledges a step of site b that it has mirrored, forgets it in a restore, and takes over.
+// forgottenConfirmation ends once site a has shown a step of site b, forgotten it in a restore, and been confirmed.
+var forgottenConfirmation = []action{
+	{actionCreate, ids.SiteB, 0}, {actionDetach, ids.SiteA, 0}, {actionIngest, ids.SiteA, 0}, {actionBackUp, ids.SiteA, 0},
+	{actionStep, ids.SiteB, 0}, {actionIngest, ids.SiteA, 0},
+	{actionInjectFault, ids.SiteB, uint8(faultPowerLoss)}, {actionInjectFault, ids.SiteA, uint8(faultAllDisksOld)},
+	{actionCompare, ids.SiteA, areMachinesRebooted}, {actionCommitDecision, ids.SiteA, 0},
+}
+
 func TestReadDoesNotGoBackwardsAfterTheTakeoverOfARestoredSite(t *testing.T) {
-	knownbug.ExpectFailure(t, "NI2", "10: a reads steps")
-	w := replayWithRestoredMachines(t, []action{
-		{actionCreate, ids.SiteB, 0}, {actionDetach, ids.SiteA, 0}, {actionIngest, ids.SiteA, 0}, {actionBackUp, ids.SiteA, 0},
-		{actionStep, ids.SiteB, 0}, {actionIngest, ids.SiteA, 0},
-		{actionInjectFault, ids.SiteB, uint8(faultPowerLoss)}, {actionInjectFault, ids.SiteA, uint8(faultAllDisksOld)},
-		{actionCompare, ids.SiteA, areMachinesRebooted}, {actionCommitDecision, ids.SiteA, 0}, {actionTakeOver, ids.SiteA, 0},
-	})
-	// appendTakeover has set this flag, which ends the invariant.
-	w.isRollbackUnnoticed = false
-	w.observeClients()
-	require.NoError(t, w.violation)
+	w := replayWithRestoredMachines(t, forgottenConfirmation)
+	require.NotContains(t, w.listActions(nil), action{actionTakeOver, ids.SiteA, 0})
 }

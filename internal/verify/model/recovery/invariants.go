@@ -42,7 +42,8 @@ func (w *world) showFinalSteps(s *site, index int) error {
 
 func (w *world) checkRead(s *site, index int) error {
 	stored, birth := &s.envelopes[index], w.getBirth(s, index)
-	isLeaseUsable := s.lease.isValid && s.protocol.CanUseLease(s.lease.detachNumber)
+	// After any cold start, a real leader uses no lease until it has mirrored the log that the peer had then.
+	isLeaseUsable := s.lease.isValid && s.protocol.CanUseLease(s.lease.detachNumber) && !s.protocol.MayHaveShownUnmirroredSteps()
 	hasLease := isLeaseUsable && (birth.IsCoveredByPartialLease() || !s.lease.isPartial)
 	isAnswered := (hasLease || s.protocol.CanReadWithoutPeer(birth)) && (len(stored.chain) == 0 || s.isFinal(birth, stored.chain[len(stored.chain)-1].location))
 	if len(stored.chain) == 0 && s.protocol.MayPeerRestore(birth.Origin) && w.mutation != originIgnoresPeerMerge {

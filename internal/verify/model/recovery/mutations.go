@@ -82,6 +82,8 @@ const (
 	doubtIgnoresTransfer mutation = "doubt-ignores-transfer"
 	doubtIgnoresCut      mutation = "doubt-ignores-cut"
 
+	rebootedSiteTakesOver mutation = "rebooted-site-takes-over"
+
 	revokedTakeoverIsKept            mutation = "revoked-takeover-is-kept"
 	attachedSourceSkipsVoidedCreates mutation = "attached-source-skips-voided-creates"
 

@@ -65,6 +65,7 @@ var scenarios = []struct {
 	{"rollback", model{budget: newBudget(2, 4)}, append(rollbackMutations, outdatedDiskIsUnrefuted)},
 	{"abandoned creates", model{budget: newBudget(2, 0), abandonsCreates: true}, []mutation{keptCreateIsReleased, mirroredCreateIsReleased, doubtfulTakeoverReleasesCreate}},
 	{"whole machines", model{budget: newBudget(2, 0), restoresWholeMachines: true}, []mutation{peerDoubtIsIgnored, doubtIgnoresTakeover, doubtIgnoresTransfer}},
+	{"forgotten confirmation", model{budget: newBudget(3, 0), restoresWholeMachines: true, prefix: forgottenConfirmation}, []mutation{rebootedSiteTakesOver}},
 	{"copied in a cut", copiedInCut, []mutation{doubtIgnoresCut}},
 	{"copied with a peer grant", copiedWithPeerGrant, []mutation{doubtIgnoresCut}},
 	{"copied during a return", copiedDuringReturn, nil},

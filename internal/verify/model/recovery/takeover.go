@@ -16,8 +16,8 @@ func (w *world) appendTakeover(s *site) {
 	if w.appendMarker(s, crosssite.MarkerKind_MARKER_KIND_TAKEOVER); !p.MergesSkippedSteps() {
 		s.recordTakeover(takeoverRecord{s.id.GetPeer(), p.MirrorPosition, p.MirrorPosition, s.mirrorHash})
 	}
-	// Only disk counters show a forgotten confirmation that the peer has not committed, and this scenario has none.
-	w.isRollbackUnnoticed = w.isRollbackUnnoticed || w.restoresWholeMachines && s.wasRestored && p.MergesSkippedSteps()
+	// The operator has confirmed restored disks, or the peer's loss.
+	w.isRollbackUnnoticed = w.isRollbackUnnoticed || w.restoresWholeMachines && s.wasRestored && p.MergesSkippedSteps() && w.isLossReported
 }
 
 // voidEntries removes the steps that the peer's takeover has skipped, and appends the skipped forks again.

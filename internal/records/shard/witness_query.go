@@ -1,0 +1,23 @@
+package shard
+
+import (
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/domain/failover"
+	"serafin.example/store/internal/records/crosssite"
+)
+
+// AnswerWitnessQuery is GetWitnessReport, but first commits queryNumber. Each later report and request carries the
+// highest such number, so a witness with an earlier query learns that its answers are obsolete (journal/bugs/two-live-witnesses.md).
+func (r *Replica) AnswerWitnessQuery(queryNumber uint64, done func(failover.Report)) {
+	switch l := r.leader; {
+	case l == nil || l.confirmer.isUnconfirmed():
+	case queryNumber <= l.protocol.Recovery.GetWitnessQueryNumber() || !l.machine.isVersionActive(clusterversion.CorrectedRules):
+		r.GetWitnessReport(done)
+	case l.confirmer.proposalCount == 0: // The witness repeats its query.
+		l.confirmer.proposeChange(&crosssite.RecoveryChange{WitnessQueryNumber: queryNumber}, func() {
+			if queryNumber <= l.protocol.Recovery.GetWitnessQueryNumber() {
+				r.GetWitnessReport(done)
+			}
+		})
+	}
+}
