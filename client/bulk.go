@@ -78,7 +78,7 @@ func (c *Client) SendBulk(ctx context.Context, request BulkRequest, handleResult
 		body.openStream = func() io.Reader { return bytes.NewReader(data) }
 	}
 	send := &bulkSend{
-		client: c, handleResult: handleResult, rows: newRowTracker(len(request.Rows)),
+		client: c, handleResult: handleResult, rows: newRowTracker(len(request.Rows)), absentRows: map[attemptSite]map[int]bool{},
 		call: call{method: http.MethodPost, path: "/v1/bulk-sends", idempotencyKey: idempotencyKey, body: body, isCreate: true},
 	}
 	send.call.handleResponse, send.call.getRows = send.readResults, send.selectRows
@@ -113,15 +113,16 @@ type bulkSend struct {
 	// singleSiteResults includes those of earlier calls, if isResumed is set.
 	singleSiteResults []BulkResult
 	isResumed         bool
+	// absentRows holds the rows without a result that a site is known to lack. Only reasonKeyInDoubt shows that:
+	// after another error, it may hold the row from another process.
+	absentRows map[attemptSite]map[int]bool
 	// callbackErr is the error of handleResult, which is not called again.
 	callbackErr error
 }
 
 // sendAllRows also requests the rows whose single_site receipts the client no longer has.
 func (s *bulkSend) sendAllRows(ctx context.Context) error {
-	for _, site := range s.call.outcome.receiptSites {
-		s.call.outcome.addSite(site)
-	}
+	s.call.outcome.reportReceiptSites()
 	if err := s.client.send(ctx, &s.call); err != nil {
 		return err
 	}
@@ -151,17 +152,21 @@ func (s *bulkSend) selectRows() string {
 }
 
 func (s *bulkSend) readResults(response *http.Response) (err error) {
-	earlierReceiptCount := len(s.singleSiteResults)
-	// Only reasonKeyInDoubt shows that the site lacks a row. After another error, it may hold the row from another process.
-	absentRows := map[int]bool{}
+	site := s.call.site
+	if s.absentRows[site] == nil {
+		s.absentRows[site] = map[int]bool{}
+	}
+	absentRows := s.absentRows[site]
+	earlierReceiptCount, earlierAbsentCount := len(s.singleSiteResults), len(absentRows)
 	defer func() {
-		lacksMissingRows := len(absentRows) == s.rows.missingCount
+		lacksMissingRows, hasNewReceipts := len(absentRows) == s.rows.missingCount, len(s.singleSiteResults) > earlierReceiptCount
 		if s.callbackErr != nil {
 			err, s.call.areAllResultsKnown = &callbackError{s.callbackErr}, lacksMissingRows
 		}
-		if len(s.singleSiteResults) > earlierReceiptCount && !lacksMissingRows {
-			s.call.outcome.addSite(s.call.site)
-		}
+		isUnchecked := !lacksMissingRows && (hasNewReceipts || slices.Contains(s.call.outcome.uncheckedSites, site))
+		s.call.outcome.setUnchecked(site, isUnchecked)
+		// If the other site were told of this one, it would deny the rows, and both sites would refuse them until they meet.
+		s.call.needsSameSite = isUnchecked && err != nil && (hasNewReceipts || len(absentRows) > earlierAbsentCount)
 	}()
 	// retryCause is definite only if the errors of all rows are.
 	var retryCause *Problem
@@ -218,6 +223,9 @@ func (s *bulkSend) deliverResult(result BulkResult) error {
 		}
 	}
 	s.rows.markHandled(result.RowIndex)
+	for _, absentRows := range s.absentRows {
+		delete(absentRows, result.RowIndex)
+	}
 	s.call.hasAdvanced = true
 	if s.callbackErr == nil {
 		s.callbackErr = s.handleResult(result)

@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"serafin.example/store/test/knownbug"
 )
 
 type transportFunc func(*http.Request) (*http.Response, error)
@@ -199,7 +197,6 @@ func TestOnlyRowsThatASiteMayHoldBlockTheOtherSite(t *testing.T) {
 }
 
 func TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite(t *testing.T) {
-	knownbug.ExpectFailure(t, "TW2", "the resumed send reports an attempt at site a")
 	a1 := startNode(t, func(requestIndex int, writer http.ResponseWriter, _ *http.Request) {
 		reason := reasonKeyInDoubt
 		if requestIndex == 0 {

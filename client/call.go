@@ -60,6 +60,8 @@ type call struct {
 	hasAdvanced bool
 	// areAllResultsKnown means that a bulk send's callback has failed, but the site is known to lack each row without a result.
 	areAllResultsKnown bool
+	// needsSameSite is set by handleResponse if the next attempt must go to the site that has answered.
+	needsSameSite bool
 	// isLongPoll means that a healthy node may wait for extraIdleTimeout before it answers.
 	isLongPoll bool
 	// isCreate is set for a create, an import and a bulk send.
@@ -255,7 +257,7 @@ func (c *Client) buildRequest(ctx context.Context, target *node, call *call) *ht
 		}
 		if value := mode.getOtherSiteValue(call.outcome.includesOtherSite(target.site)); value != "" {
 			setHeader(otherSiteHeaderName, value)
-		} else if len(call.outcome.sites) > 0 {
+		} else if len(call.outcome.listReportedSites()) > 0 {
 			setHeader(triedSiteHeaderName, call.outcome.formatTriedSites()+";"+mode.getOtherSiteValue(true))
 		}
 	}

@@ -80,7 +80,9 @@ type Client struct {
 	strictMode    StrictMode
 	// unresolvedWrites lets a later call with the same idempotency key continue the state of a failed one.
 	unresolvedWrites *lru.Cache[writeID, writeOutcome]
-	runningWrites    *writeLocks
+	// singleSiteCreates holds the writeOutcome.receiptSites of successful calls. They evict no unresolved write.
+	singleSiteCreates *lru.Cache[writeID, []attemptSite]
+	runningWrites     *writeLocks
 	// singleSiteRows holds the single_site results of failed bulk sends, which a later call must not request again.
 	singleSiteRows *lru.Cache[bulkSendID, []BulkResult]
 }
@@ -97,17 +99,22 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	singleSiteCreates, err := lru.New[writeID, []attemptSite](maxUnresolvedWriteCount)
+	if err != nil {
+		return nil, err
+	}
 	singleSiteRows, err := lru.New[bulkSendID, []BulkResult](maxResumableBulkSendCount)
 	if err != nil {
 		return nil, err
 	}
 	client := &Client{
-		strictMode:       options.StrictRepeats,
-		singleSiteRows:   singleSiteRows,
-		unresolvedWrites: unresolvedWrites,
-		runningWrites:    new(writeLocks),
-		transport:        options.Transport,
-		versions:         newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),
+		strictMode:        options.StrictRepeats,
+		singleSiteRows:    singleSiteRows,
+		unresolvedWrites:  unresolvedWrites,
+		singleSiteCreates: singleSiteCreates,
+		runningWrites:     new(writeLocks),
+		transport:         options.Transport,
+		versions:          newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),
 	}
 	if client.transport == nil {
 		client.transport = newDefaultTransport()

@@ -46,8 +46,12 @@ func (c *Client) sendWrite(ctx context.Context, path, idempotencyKey string, inc
 func (c *Client) sendForReceipt(ctx context.Context, write *call) (Receipt, error) {
 	var receipt Receipt
 	err := c.trackWrite(ctx, write, func() (err error) {
+		write.outcome.reportReceiptSites()
 		if receipt, err = sendForJSON[Receipt](ctx, c, write); err != nil {
 			return err
+		}
+		if write.isCreate && receipt.Durability == SingleSite {
+			write.outcome.addReceiptSite(write.site)
 		}
 		return c.acceptReceipt(receipt)
 	})

@@ -61,7 +61,10 @@ func (c *Client) runAttempts(ctx context.Context, call *call) error {
 		if err == nil || c.retryTimeout == 0 || !isRetryable(err) || (call.canRetry != nil && !call.canRetry()) || (call.isConclusive != nil && call.isConclusive(err)) {
 			return err
 		}
-		route.observeFailure(err)
+		if route.observeFailure(err); call.needsSameSite {
+			route.repeatSite()
+			call.needsSameSite = false
+		}
 		if errors.Is(err, ErrStalled) {
 			call.stallCount++
 		}
@@ -165,6 +168,9 @@ func (r *route) observeFailure(err error) {
 		r.siteAttemptCount = attemptsPerSite
 	}
 }
+
+// repeatSite gives the site of the last attempt its attempts again, at any of its nodes.
+func (r *route) repeatSite() { *r = route{siteIndex: r.siteIndex} }
 
 func (r *route) advanceSite(siteCount int) {
 	r.siteIndex, r.siteAttemptCount = (r.siteIndex+1)%siteCount, 0

@@ -45,8 +45,10 @@ type writeOutcome struct {
 	unconfirmedAttempt error
 	// sites holds the sites that may have applied an attempt, or may still apply it.
 	sites []attemptSite
-	// receiptSites holds the sites with single_site receipts for a bulk send. They join sites if those rows are requested again.
+	// receiptSites holds the sites with single_site receipts for a create or a bulk send. They join sites if those are requested again.
 	receiptSites []attemptSite
+	// uncheckedSites holds the sites with such receipts that may also hold the missing rows of a bulk send, from another process.
+	uncheckedSites []attemptSite
 }
 
 // recordFailure takes the error of an attempt that site may have received.
@@ -75,14 +77,33 @@ func (o *writeOutcome) addSite(site attemptSite) {
 	}
 }
 
+// reportReceiptSites precedes a request for envelopes that may have single_site receipts.
+func (o *writeOutcome) reportReceiptSites() {
+	for _, site := range o.receiptSites {
+		o.addSite(site)
+	}
+}
+
+func (o *writeOutcome) setUnchecked(site attemptSite, isUnchecked bool) {
+	o.uncheckedSites = slices.DeleteFunc(slices.Clone(o.uncheckedSites), func(other attemptSite) bool { return other == site })
+	if isUnchecked {
+		o.uncheckedSites = append(o.uncheckedSites, site)
+	}
+}
+
+// listReportedSites returns the sites about which the next attempt tells the other site.
+func (o *writeOutcome) listReportedSites() []attemptSite {
+	return slices.Concat(o.sites, o.uncheckedSites)
+}
+
 func (o *writeOutcome) includesOtherSite(site *sitePool) bool {
-	return slices.ContainsFunc(o.sites, func(attempted attemptSite) bool { return attempted.pool != site })
+	return slices.ContainsFunc(o.listReportedSites(), func(attempted attemptSite) bool { return attempted.pool != site })
 }
 
 // formatTriedSites returns the list of sites for triedSiteHeaderName.
 func (o *writeOutcome) formatTriedSites() string {
 	var names []string
-	for _, attempted := range o.sites {
+	for _, attempted := range o.listReportedSites() {
 		names = append(names, cmp.Or(attempted.answeringName, "unknown"))
 	}
 	slices.Sort(names)
@@ -106,7 +127,14 @@ func (c *Client) trackWrite(ctx context.Context, write *call, send func() error)
 		defer unlock()
 	}
 	write.outcome, _ = c.unresolvedWrites.Peek(id)
+	receiptSites, _ := c.singleSiteCreates.Peek(id)
+	for _, site := range receiptSites {
+		write.outcome.addReceiptSite(site)
+	}
 	err := send()
+	if err == nil && len(write.outcome.receiptSites) > 0 {
+		c.singleSiteCreates.Add(id, write.outcome.receiptSites)
+	}
 	switch {
 	case !write.outcome.isUnknown:
 	case err == nil:

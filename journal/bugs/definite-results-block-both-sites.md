@@ -13,8 +13,11 @@
 But `not_applied` describes only the attempt. A site that had lost its quorum or was fenced still held rows from another process, and the other site created them again: 50,000 rows made up to 65,808 envelopes.
 
 **Fix.** After `single_site` receipts or a callback's error, the client omits the header only if the site has answered `key_in_doubt` for every missing row, and so lacks them.
-That fixes TW1 and TY2, and their scripts pass, as do those of AW1 and AW3. **TW2 stays open**, because a wait is better than a duplicate.
+That fixes TW1 and TY2, and their scripts pass, as do those of AW1 and AW3.
 
-**Tests.** `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite`; two of its cases fail on `4e3df23`. `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` shows TW2, and is marked as expected to fail.
+**Fix of TW2.** After other definite errors, the client first repeats the missing rows at the same site, which looks each one up. Once that site has answered `key_in_doubt` for all of them, in any number of attempts,
+the header is omitted. It stays after an attempt with an unknown outcome, and if the site stops answering.
 
-**Cost.** One set of row indexes per attempt.
+**Tests.** `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite`; two of its cases fail on `4e3df23`. `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` fails without the fix of TW2.
+
+**Cost.** One set of row indexes per site, and one more attempt before the send changes site.
