@@ -13,6 +13,14 @@ That needed a site that was also cut off from the witness, which is the document
 
 **Cost.** A TLS client that half-closes its connection cannot send a create with a key.
 
-**Still open.** TR2. A wait for the resets, as operators' requests have, would add 100 ms to every create over HTTP/2. It was not tried.
+## TR2
 
-`TestCreatesThatWereResetDuringAPauseAreNotAppliedOverHTTP2` shows TR2, and may fail: in its first run the server applied 57 of 80 canceled creates.
+A model that had not written the argument of [AV3](paused-site-keeps-create.md) checked whether it covers TR2. It does not: the reset is already in the node's socket, so the node can tell this request from a waiting one.
+
+**Fix.** Before a node checks whether an HTTP/2 client is still there, it waits until the connection's reader has processed every byte that the kernel had received. That also covers bulk voids and holds.
+
+**Rejected.** A fixed wait of 100 ms delays every create, and is too short for a starved node.
+
+**Cost.** Two system calls per such request, and the time to read the frames behind it. After 2 s the answer is 503.
+
+**Test.** `TestCreatesThatWereResetDuringAPauseAreNotAppliedOverHTTP2`. Without the wait, the server applied 57 to 79 of 80 canceled creates; with it, none in 20 runs.

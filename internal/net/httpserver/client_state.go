@@ -30,6 +30,13 @@ func (s ClientState) HasResetStream() bool {
 	return s.streamContext != nil && s.streamContext.Err() != nil
 }
 
+// WaitForQueuedResets reports whether, within timeout, the server has processed the HTTP/2 frames that have arrived
+// so far. A handler starts before that, although the reset of its stream may be among them.
+func (s ClientState) WaitForQueuedResets(timeout time.Duration) bool {
+	// net/http reads a frame only after it has processed the previous one.
+	return s.streamContext == nil || s.HasDisconnected() || tcpsocket.WaitUntilConsumed(s.accepted, timeout)
+}
+
 // GetLastArrivalTime returns when this machine last received data on the connection.
 func (s ClientState) GetLastArrivalTime() time.Time {
 	now := time.Now()

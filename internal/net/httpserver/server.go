@@ -94,7 +94,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.startConnection(accepted)
+			s.startConnection(tcpsocket.Wrap(accepted)) // ClientState needs the wrapper.
 		case s.isClosed.Load():
 		case errors.Is(err, net.ErrClosed):
 			return err

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -93,6 +94,9 @@ type connection struct {
 	reader, writer transfer
 	ahead          readAhead
 	bbrRestartTime time.Time
+	// returnedLength counts the bytes that Read has returned, and consumedLength those before its latest call.
+	returnedLength uint64
+	consumedLength atomic.Uint64
 }
 
 // Wrap returns a connection that behaves like tcp, deadlines included. tcp must be a *net.TCPConn to gain anything.
@@ -111,16 +115,18 @@ func Wrap(tcp net.Conn) net.Conn {
 	return c
 }
 
-func (c *connection) Read(buffer []byte) (int, error) {
+func (c *connection) Read(buffer []byte) (count int, err error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
 	c.reader.mutex.Lock()
 	defer c.reader.mutex.Unlock()
+	c.consumedLength.Store(c.returnedLength)
+	defer func() { c.returnedLength += uint64(count) }()
 	if len(c.ahead.unread) > 0 {
 		return c.ahead.copyUnread(buffer), nil
 	}
-	count, err := c.reader.runOnce("read", c.raw.Read, buffer)
+	count, err = c.reader.runOnce("read", c.raw.Read, buffer)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
