@@ -12,7 +12,7 @@ A coordinator also remembers the last 65,536 envelopes for which it has answered
 
 **Rejected.** Reporting the oldest postponed candidate with each round, which misses lost queue entries. Releasing pins, which are a Bloom filter. A new search at each attempt: with steady purges and 3% false pins it would never come out empty, so the wait keeps its first set.
 
-**What remains.** A node's wait covers its own copies. One that receives a pinned file by a repair or a move after its search can finish its pass before that file's delete, and erases the copy in its next pass.
+**What remained** is [JF5](late-copy-outlasts-erasure.md).
 
 **Tests.** `TestRefusedWritesToAPurgedEnvelopeDoNotDelayItsErasure`, `TestPinnedFileOfAPurgedEnvelopeHoldsBackTheWatermark` and `TestErasureFindsAFileWithoutQueueEntries` fail without the fix. In the tester's script no node has the document when the erasure is reported.
 

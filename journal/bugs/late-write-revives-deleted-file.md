@@ -15,4 +15,4 @@ Every third of the grace period, it closes the inbound connections of nodes that
 
 **Cost.** For 2 s after such a stall, 12 h by default, the node stores no file.
 
-**What remains.** These were not tried: a machine that is suspended with its monotonic clock, a node that needs over 2 s to read its sockets, a write that a paused sender had already queued, and a delay of one connection from a node that stays up.
+**What remains.** [JF2](delayed-connection-revives-file.md) and [JF3](suspension-hides-late-write.md) were two further ways. These were not tried: a node that needs over 2 s to read its sockets, and a write that a paused sender had already queued.

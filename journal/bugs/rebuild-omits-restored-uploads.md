@@ -15,4 +15,4 @@ Two further ways to lose a proof are closed. The real age of a copy counted all 
 
 **Cost.** One round trip to the peer site, of at most 2 s, for a repair of uncertain files.
 
-**What remains.** By the code, an unreferenced upload still loses its proof at a site that loses all copies but a repaired one while the other site is unreachable. It answers 503 if the other site is then lost too.
+**What remained** is [JF4](repairs-lose-proof-of-upload.md).

@@ -3,6 +3,7 @@ package blob
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
@@ -13,7 +14,9 @@ import (
 type localSink struct {
 	local *LocalReplica
 	writeHeader
-	pending iobuffer.Sequence
+	// uploadTime is zero for the time of the commit.
+	uploadTime time.Time
+	pending    iobuffer.Sequence
 	// writer is nil until the file exceeds one chunk.
 	writer *pack.Writer
 }
@@ -44,7 +47,7 @@ func (l *localSink) Commit(ctx context.Context, last iobuffer.Shared, done func(
 	if err == nil && l.writer == nil {
 		file := l.pending
 		l.pending = iobuffer.Sequence{}
-		l.local.putLocalParts(l.key, file.GetSlices(), l.stamp, func(isNew bool, err error) {
+		l.local.putLocalParts(l.key, file.GetSlices(), l.stamp, l.uploadTime, func(isNew bool, err error) {
 			file.Release()
 			done(encodeWriteResult(isNew, err))
 		})
@@ -54,7 +57,7 @@ func (l *localSink) Commit(ctx context.Context, last iobuffer.Shared, done func(
 		err = l.writeChunk(l.pending.Size)
 	}
 	var isNew bool
-	uploadTime := l.local.options.Packs.GetTime()
+	uploadTime := cmp.Or(l.uploadTime, l.local.options.Packs.GetTime())
 	if err = cmp.Or(err, l.local.checkNoRecentStall()); err == nil {
 		isNew, err = l.writer.Commit(uploadTime, l.local.getWriteOrigin(l.stamp))
 	}

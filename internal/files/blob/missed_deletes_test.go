@@ -93,7 +93,7 @@ func (c *testCluster) writeCopies(file testFile, nodes ...ids.NodeID) {
 	results := make(chan error, len(nodes))
 	for _, node := range nodes {
 		sent, _ := c.nodes[node].getStamp()
-		c.nodes[node].Local.putLocal(file.Key, file.data, sent, func(_ bool, err error) { results <- err })
+		c.nodes[node].Local.putLocalParts(file.Key, [][]byte{file.data}, sent, time.Time{}, func(_ bool, err error) { results <- err })
 	}
 	for range nodes {
 		require.NoError(c.tb, <-results)
@@ -304,7 +304,8 @@ func TestRepairConfirmsTheCopyOfALaterUpload(t *testing.T) {
 			c.waitUntil(func(t *assert.CollectT) { require.Contains(t, c.getHolders(ids.SiteA, file), nodes[2]) })
 			info, err := c.nodes[nodes[2]].packs.Stat(file.Key)
 			require.NoError(t, err)
-			require.Equal(t, pack.OriginConfirmed, info.Origin)
+			// With both answers, the copy takes over the time of the upload.
+			require.Equal(t, map[bool]pack.Origin{false: pack.OriginUpload, true: pack.OriginConfirmed}[isHolderDown], info.Origin)
 		})
 	}
 }

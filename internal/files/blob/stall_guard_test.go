@@ -1,7 +1,9 @@
 package blob
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -39,4 +41,23 @@ func TestNodeRefusesWritesAndRenewalsJustAfterALongStall(t *testing.T) {
 	for _, attempt := range attempts {
 		c.waitUntil(func(t *assert.CollectT) { require.NoError(t, attempt()) })
 	}
+}
+
+// The monotonic clock does not count the suspension.
+func TestNodeRefusesWritesJustAfterALongSuspension(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	var suspension atomic.Int64
+	c.readAgreedTime = func() (time.Time, bool) { return time.Now().Add(time.Duration(suspension.Load())), true }
+	id, file := c.siteNodes[ids.SiteA][0], c.newFile(smallSize)
+	c.stopNode(id)
+	c.startNode(id)
+	sent, _ := c.nodes[id].getStamp()
+	writeFile := func() error {
+		_, err := commitSink(c.ctx, c.nodes[id].Local.newLocalSink(file.Key, sent), iobuffer.CopyShared(file.data))
+		return err
+	}
+	suspension.Store(int64(testGracePeriod))
+	require.ErrorIs(t, writeFile(), errAfterStall)
+	c.waitUntil(func(t *assert.CollectT) { require.NoError(t, writeFile()) })
 }

@@ -125,6 +125,8 @@ const (
 	modePin
 	// modeExistence is modeStat, but from cluster version 5 a holder answers with a copyDescription.
 	modeExistence
+	// modeUploadAge returns an upper bound of the age, in microseconds, of a copy that is a recentUpload. It needs cluster version 6.
+	modeUploadAge
 )
 
 // lookup asks one node about files.
@@ -183,7 +185,7 @@ func decodeLookup(payload []byte) (lookup, error) {
 	for index := range request.keys {
 		request.keys[index] = ids.FileKey(payload[lookupHeaderSize+index*ids.FileKeyLength:])
 	}
-	if len(request.keys) == 0 || request.mode > modeExistence {
+	if len(request.keys) == 0 || request.mode > modeUploadAge {
 		return lookup{}, fmt.Errorf("lookup has invalid mode %d or key count %d", request.mode, len(request.keys))
 	}
 	return request, nil

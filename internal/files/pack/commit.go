@@ -157,8 +157,10 @@ func (c *committer) verifyHeldCopy(r *request) {
 // fails. A tombstone may reach the disk despite an error, so no later Pin may rely on the file.
 func (c *committer) planDelete(r *request) {
 	_, isInBatch := c.uploads[r.key]
-	r.result = !isInBatch && c.store.meetsCondition(r.previous, r.condition) &&
-		c.store.index.removeUnlessPinned(r.key, r.condition.Epoch, r.previous)
+	if r.result = !isInBatch && c.store.meetsCondition(r.previous, r.condition); r.result {
+		c.store.recordDeletedCopy(r.previous)
+		r.result = c.store.index.removeUnlessPinned(r.key, r.condition.Epoch, r.previous)
+	}
 	if r.result {
 		r.setDeletedCopy(r.previous.location)
 		r.superseded = r.previous.pack

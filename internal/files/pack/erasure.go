@@ -83,6 +83,18 @@ func (t *packTable) requestErasure(id packID) {
 	}
 }
 
+// GetDeletedRepairTime returns the latest time at which a repair or a move has made a copy that this run has deleted.
+func (s *Store) GetDeletedRepairTime() time.Time {
+	return time.UnixMicro(s.deletedRepairUnixMicro.Load())
+}
+
+// recordDeletedCopy precedes the removal of e from the index.
+func (s *Store) recordDeletedCopy(e entry) {
+	if e.hasCopy() && e.origin != OriginUpload && e.uploadUnixMicro > s.deletedRepairUnixMicro.Load() {
+		s.deletedRepairUnixMicro.Store(e.uploadUnixMicro)
+	}
+}
+
 // StatHeldCopy is Stat that also finds a damaged copy.
 func (s *Store) StatHeldCopy(key ids.FileKey) (info Info, isHeld bool, err error) {
 	e, err := s.getCopyEntry(key)

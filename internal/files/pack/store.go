@@ -123,7 +123,9 @@ type Store struct {
 	putGuard        atomic.Pointer[ScrubGuard]
 	arePacksChecked atomic.Bool
 	isClosed        atomic.Bool
-	closeOnce       func() error
+	// deletedRepairUnixMicro is the result of GetDeletedRepairTime. Only the committer writes it.
+	deletedRepairUnixMicro atomic.Int64
+	closeOnce              func() error
 }
 
 // Open opens or creates the store in options.Directory. It replays the log since the last index

@@ -60,6 +60,8 @@ type frameWriter interface {
 // connection is the write queue and the table of pending calls of one TLS connection.
 type connection struct {
 	peer ids.NodeID
+	// channel is set only for an inbound connection.
+	channel Channel
 	// failed is closed when the connection fails.
 	failed   chan struct{}
 	progress connectionProgress

@@ -98,7 +98,7 @@ const (
 	frameFailure
 	// frameRefusal answers a request that reached no handler.
 	frameRefusal
-	// frameKeepAlive tells the dialer that its bytes arrive.
+	// frameKeepAlive tells the dialer that its bytes arrive. From cluster version 6 an idle dialer sends it too.
 	frameKeepAlive
 	// frameVersion carries the sender's cluster version. It precedes all frames that were queued under that version.
 	frameVersion

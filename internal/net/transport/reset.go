@@ -40,12 +40,24 @@ func (t *Transport) resetConnectionsWithDroppedCalls() {
 	}
 }
 
-// ResetSilentInboundConnections closes the connections from the selected nodes that have received nothing since its previous call.
+// ResetSilentInboundConnections closes the selected connections that have received nothing since its previous call.
 // Requests that the network still holds for them are then never served.
-func (t *Transport) ResetSilentInboundConnections(isSelected func(ids.NodeID) bool) {
+func (t *Transport) ResetSilentInboundConnections(isSelected func(ids.NodeID, Channel) bool) {
 	for _, inbound := range t.listInboundConnections() {
-		if inbound.isSilent.Swap(true) && isSelected(inbound.peer) {
+		if inbound.isSilent.Swap(true) && isSelected(inbound.peer, inbound.channel) {
 			inbound.fail(errReset)
+		}
+	}
+}
+
+// SendKeepAlives keeps the established outbound connections of the selected channels from being silent. It opens none.
+func (t *Transport) SendKeepAlives(isSelected func(Channel) bool) {
+	t.mutex.RLock()
+	connections := maps.Clone(t.outbound)
+	t.mutex.RUnlock()
+	for key, outbound := range connections {
+		if isSelected(key.channel) && outbound.isEstablishedFor(0) {
+			outbound.enqueueReply(frameKeepAlive, 0, nil)
 		}
 	}
 }

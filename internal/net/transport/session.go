@@ -146,13 +146,14 @@ func (t *Transport) serveInbound(tcp net.Conn, handshake *tcpsocket.TrackedConne
 	if err != nil {
 		return err
 	}
+	_, channel := parseProtocolName(secure.ConnectionState().NegotiatedProtocol)
 	inbound := newConnection(peer)
+	inbound.channel = channel
 	defer inbound.fail(net.ErrClosed)
 	if !t.trackInbound(inbound, true) {
 		return net.ErrClosed
 	}
 	defer t.trackInbound(inbound, false)
-	_, channel := parseProtocolName(secure.ConnectionState().NegotiatedProtocol)
 	monitor := &responseMonitor{channel: channel, maxChecks: 1, onOverdue: func() { inbound.enqueueReply(frameKeepAlive, 0, nil) }}
 	if channel == ChannelBulkStream {
 		tcpsocket.EnlargeReceiveBuffer(tcp)
@@ -169,6 +170,9 @@ func (t *Transport) serveInbound(tcp net.Conn, handshake *tcpsocket.TrackedConne
 }
 
 func (t *Transport) dispatchRequest(inbound *connection, received frame) {
+	if received.kind == frameKeepAlive {
+		return
+	}
 	t.countLargeFrames(inbound.peer, received, nil)
 	t.traffic.countFrame(received.method, received)
 	if t.isBlocked(inbound.peer, received.method) {

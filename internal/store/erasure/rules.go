@@ -44,6 +44,8 @@ type progress struct {
 	ErasedBefore time.Time `json:"erased_before,omitzero"`
 	// PassTime is the start of the last successful pass, or of the node.
 	PassTime time.Time `json:"pass_time"`
+	// SearchTime is the start of the search for overdue files on which ErasedBefore rests, by the clock of the pack store.
+	SearchTime time.Time `json:"search_time,omitzero"`
 }
 
 // isPassDue takes cleanupTracker.cleanedBefore.

@@ -16,6 +16,7 @@ import (
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
@@ -34,8 +35,12 @@ type Stage struct {
 type OverdueFiles interface {
 	// QueueOverdueFiles returns all of them, and makes them candidates of cleanup.
 	QueueOverdueFiles(context.Context) ([]ids.FileKey, error)
-	// SelectOverdueFiles returns those of keys that are still overdue.
-	SelectOverdueFiles(ctx context.Context, keys []ids.FileKey) ([]ids.FileKey, error)
+	// SelectHeldFiles returns those of keys of which this node has a copy that is no upload inside the grace period,
+	// and the latest time at which a repair or a move has made one of those copies, or a copy that has been deleted.
+	SelectHeldFiles(keys []ids.FileKey) (heldKeys []ids.FileKey, repairTime time.Time, err error)
+	SelectUnreferencedFiles(ctx context.Context, keys []ids.FileKey) ([]ids.FileKey, error)
+	// GetStoreTime reads the clock of repairTime.
+	GetStoreTime() time.Time
 }
 
 // Options configures a Service.
@@ -71,15 +76,26 @@ type Status struct {
 type Service struct {
 	options Options
 
+	// progressMutex serializes the writes of progress, and guards latestRepairTime.
+	progressMutex syncutil.ChannelMutex
+	// latestRepairTime is the highest repairTime of a file that a pass of any node waits for.
+	latestRepairTime time.Time
+
 	mutex         sync.Mutex
 	progress      progress
 	cleanedBefore time.Time
 	passErr       error
 }
 
-// New registers the handler for the leader of the site map.
+// New registers the handlers.
 func New(options Options) *Service {
 	s := &Service{options: options}
+	if content, err := atomicfile.ReadFile(options.FS, options.ProgressPath); err != nil || json.Unmarshal(content, &s.progress) != nil {
+		s.progress = progress{} // The next pass replaces a missing or damaged file.
+	}
+	options.Transport.Handle(transport.MethodErasureFindCopies, transport.ScopeSite, func(request *transport.Request) {
+		go func() { request.Answer(s.serveFindCopies(request.Payload)) }()
+	})
 	options.Transport.Handle(transport.MethodErasureGetStatus, transport.ScopeSite, func(request *transport.Request) {
 		go func() { request.Answer(json.Marshal(s.GetStatus())) }()
 	})
@@ -114,33 +130,27 @@ func (s *Service) waitForCheck(ctx context.Context) bool {
 }
 
 func (s *Service) runPasses(ctx context.Context) {
-	var stored progress
-	if content, err := atomicfile.ReadFile(s.options.FS, s.options.ProgressPath); err != nil || json.Unmarshal(content, &stored) != nil {
-		stored = progress{} // The next pass replaces a missing or damaged file.
-	}
-	s.recordPass(stored, nil)
 	var retryTime time.Time
 	for s.waitForCheck(ctx) {
 		s.mutex.Lock()
-		cleanedBefore := s.cleanedBefore
+		stored, cleanedBefore := s.progress, s.cleanedBefore
 		s.mutex.Unlock()
 		now := s.options.GetTime()
 		if !s.options.isPassDue(stored, cleanedBefore, now) || time.Now().Before(retryTime) {
 			continue
 		}
-		next := progress{ErasedBefore: stored.ErasedBefore, PassTime: now}
+		next := progress{ErasedBefore: stored.ErasedBefore, PassTime: now, SearchTime: stored.SearchTime}
 		if !cleanedBefore.IsZero() {
 			next.ErasedBefore = cleanedBefore
 		}
 		startTime := time.Now()
 		err := s.runPass(ctx, stored, next)
 		if err == nil {
-			stored = next
 			slog.Info("erasure pass finished", "seconds", time.Since(startTime).Seconds())
 		} else if retryTime = time.Now().Add(s.options.GetPeriod() / checksPerPeriod); ctx.Err() == nil {
 			slog.Warn("erasure pass failed", "error", err)
 		}
-		s.recordPass(stored, err)
+		s.recordPass(err)
 	}
 }
 
@@ -149,13 +159,14 @@ func (s *Service) runPasses(ctx context.Context) {
 func (s *Service) runPass(ctx context.Context, stored, next progress) (err error) {
 	var overdueKeys []ids.FileKey
 	if !next.ErasedBefore.Equal(stored.ErasedBefore) {
+		next.SearchTime = s.options.OverdueFiles.GetStoreTime()
 		if overdueKeys, err = s.options.OverdueFiles.QueueOverdueFiles(ctx); err == nil {
 			overdueKeys, err = s.awaitCleanup(ctx, overdueKeys)
 		}
 	}
 	if len(overdueKeys) > 0 {
 		// The wait continues with the same files, because a new search would add those of later purges.
-		s.recordPass(stored, errors.Join(err, s.runStages(ctx)))
+		s.recordPass(errors.Join(err, s.runStages(ctx)))
 		if _, err = s.awaitCleanup(ctx, overdueKeys); err != nil {
 			return err
 		}
@@ -163,17 +174,21 @@ func (s *Service) runPass(ctx context.Context, stored, next progress) (err error
 	if err = errors.Join(err, s.runStages(ctx)); err != nil {
 		return err
 	}
-	return atomicfile.WriteJSONTo(s.options.FS, s.options.ProgressPath, next, atomicfile.Sync)
+	s.progressMutex.Lock()
+	defer s.progressMutex.Unlock()
+	return s.storeProgressLocked(next)
 }
 
 // awaitCleanup waits for half a period. It returns the files that are still overdue then, with an error.
 func (s *Service) awaitCleanup(ctx context.Context, overdueKeys []ids.FileKey) ([]ids.FileKey, error) {
+	var searchErr error
 	for deadline := time.Now().Add(s.options.GetPeriod() / 2); len(overdueKeys) > 0; {
 		if !time.Now().Before(deadline) || !s.waitForCheck(ctx) {
-			return overdueKeys, fmt.Errorf("cleanup has not deleted %d unreferenced files, such as %s; a request that names a file postpones that",
-				len(overdueKeys), overdueKeys[0].GetHash())
+			return overdueKeys, errors.Join(searchErr, fmt.Errorf("cleanup has not deleted %d unreferenced files, such as %s; a request that names a file postpones that",
+				len(overdueKeys), overdueKeys[0].GetHash()))
 		}
-		if remainingKeys, err := s.options.OverdueFiles.SelectOverdueFiles(ctx, overdueKeys); err == nil {
+		var remainingKeys []ids.FileKey
+		if remainingKeys, searchErr = s.selectOverdueFiles(ctx, overdueKeys); searchErr == nil {
 			overdueKeys = remainingKeys
 		}
 	}
@@ -192,10 +207,10 @@ func (s *Service) runStages(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *Service) recordPass(stored progress, err error) {
+func (s *Service) recordPass(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.progress, s.passErr = stored, err
+	s.passErr = err
 }
 
 // GetStatus reads one row of each shard that this node leads.

@@ -5,7 +5,6 @@ package gc
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"serafin.example/store/internal/base/clock"
@@ -61,37 +60,48 @@ func (f OverdueFinder) QueueOverdueFiles(ctx context.Context) (overdueKeys []ids
 	return overdueKeys, nil
 }
 
-// SelectOverdueFiles returns those of keys that are still overdue.
-func (f OverdueFinder) SelectOverdueFiles(ctx context.Context, keys []ids.FileKey) (overdueKeys []ids.FileKey, err error) {
-	for page := range slices.Chunk(keys, overduePageSize) {
-		var copies []pack.Copy
-		for _, key := range page {
-			info, isHeld, err := f.Packs.StatHeldCopy(key)
-			if err != nil {
-				return nil, err
-			}
-			if isHeld {
-				copies = append(copies, pack.Copy{Key: key, Info: info})
-			}
-		}
-		selected, err := f.selectOverdueCopies(ctx, copies)
+// GetStoreTime reads the clock of the upload times.
+func (f OverdueFinder) GetStoreTime() time.Time { return f.Packs.GetTime() }
+
+// SelectHeldFiles returns those of keys whose copy is overdue unless it is referenced, and the latest time at which a repair or a move has made
+// one of them, or any copy that has been deleted.
+func (f OverdueFinder) SelectHeldFiles(keys []ids.FileKey) (heldKeys []ids.FileKey, repairTime time.Time, err error) {
+	for _, key := range keys {
+		info, isHeld, err := f.Packs.StatHeldCopy(key)
 		if err != nil {
-			return nil, err
+			return nil, time.Time{}, err
 		}
-		overdueKeys = append(overdueKeys, selected...)
+		if !isHeld || f.isRecentUpload(info) {
+			continue
+		}
+		if heldKeys = append(heldKeys, key); info.StoredOrigin != pack.OriginUpload && info.UploadTime.After(repairTime) {
+			repairTime = info.UploadTime
+		}
 	}
-	return overdueKeys, nil
+	// The bytes of a copy that was deleted between two calls stay in its pack and in the write-ahead log.
+	if deletedTime := f.Packs.GetDeletedRepairTime(); deletedTime.UnixMicro() > 0 && deletedTime.After(repairTime) {
+		repairTime = deletedTime
+	}
+	return heldKeys, repairTime, nil
 }
 
-// selectOverdueCopies does not exempt a recent repair, whose upload time says nothing about the age of the file.
+// isRecentUpload is false for a copy that has the time of its repair, which says nothing about the age of the file.
+func (f OverdueFinder) isRecentUpload(info pack.Info) bool {
+	return info.StoredOrigin == pack.OriginUpload && !info.UploadTime.Before(f.getGraceCutoff())
+}
+
 func (f OverdueFinder) selectOverdueCopies(ctx context.Context, copies []pack.Copy) ([]ids.FileKey, error) {
 	var keys []ids.FileKey
-	graceCutoff := f.getGraceCutoff()
 	for _, held := range copies {
-		if held.StoredOrigin != pack.OriginUpload || held.UploadTime.Before(graceCutoff) {
+		if !f.isRecentUpload(held.Info) {
 			keys = append(keys, held.Key)
 		}
 	}
+	return f.SelectUnreferencedFiles(ctx, keys)
+}
+
+// SelectUnreferencedFiles takes at most maxBatchKeys keys. It fails unless every shard of the site is in sync.
+func (f OverdueFinder) SelectUnreferencedFiles(ctx context.Context, keys []ids.FileKey) ([]ids.FileKey, error) {
 	if len(keys) == 0 {
 		return nil, nil
 	}
