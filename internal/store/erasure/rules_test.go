@@ -20,11 +20,11 @@ func TestPassIsDue(t *testing.T) {
 		expected           bool
 	}{
 		"no earlier pass":                {progress{}, 0, 1, true},
-		"inside the period":              {progress{getDay(8), getDay(10)}, 17, 19, false},
-		"after the period":               {progress{getDay(8), getDay(10)}, 8, 20, true},
-		"the clock was far ahead":        {progress{getDay(98), getDay(100)}, 8, 10, true},
-		"an early pass, before cleanup":  {progress{getDay(8), getDay(50)}, 8, 51, false},
-		"an early pass, then cleanup":    {progress{getDay(8), getDay(50)}, 50, 52, true},
+		"inside the period":              {progress{ErasedBefore: getDay(8), PassTime: getDay(10)}, 17, 19, false},
+		"after the period":               {progress{ErasedBefore: getDay(8), PassTime: getDay(10)}, 8, 20, true},
+		"the clock was far ahead":        {progress{ErasedBefore: getDay(98), PassTime: getDay(100)}, 8, 10, true},
+		"an early pass, before cleanup":  {progress{ErasedBefore: getDay(8), PassTime: getDay(50)}, 8, 51, false},
+		"an early pass, then cleanup":    {progress{ErasedBefore: getDay(8), PassTime: getDay(50)}, 50, 52, true},
 		"a first pass, then the cleanup": {progress{PassTime: getDay(50)}, 50, 52, false},
 	} {
 		require.Equal(t, test.expected, defaultPolicy.isPassDue(test.stored, getDay(test.cleanedDay), getDay(test.nowDay)), name)
