@@ -98,5 +98,7 @@ func TestErasureIsNotReportedWhileANodeHasALateCopy(t *testing.T) {
 		stop()
 		s.WaitForErasureReport("site a has erased the purges", func(report *diagnostics.Report) bool { return report.Sites[0].Erasure == nil })
 		require.Empty(t, listHolders(), "the erasure is reported too early")
-	}, useFastReplacement(4), func(options *testcluster.Options) { options.FileGracePeriod, options.EraseWithin = erasureGracePeriod, deadline })
+	}, useFastReplacement(4), func(options *testcluster.Options) {
+		options.FileGracePeriod, options.EraseWithin = erasureGracePeriod, deadline
+	})
 }
