@@ -6,6 +6,9 @@
 
 **Cause.** A share belongs to a tenant and a class, so one tenant takes its share of the remainder five times. A reservation follows the declared length, and a body may take any time.
 
-**Open.** No fix has been tried. Planned rule: Also bound the sum over a tenant's classes, in the budgets of memory and of requests.
+**Fix.** A budget also bounds the sum over a tenant's classes: twice the free memory, and eight times the free count. Each class keeps 1/128 of the capacity, so slow transfers do not stop their own tenant's steps.
+On a node of 2 GiB that leaves another tenant the 128 MiB of the largest bulk send. Writes of replicas may raise the sum to eight times the free memory, because another node has admitted them.
 
-**Test**, expected to fail. `TestTenantThatFloodsEveryClassLeavesMemoryForAnother`.
+**Test.** `TestTenantThatFloodsEveryClassLeavesMemoryForAnother`, `TestSlowClassesLeaveTheirTenantMemoryForStepsAndReplicas`. In the tester's script the flood takes 69%, and the other tenant's 9 requests succeed.
+
+**Cost.** A single tenant's requests get about 2/3 of the memory budget instead of 8/9 or more.

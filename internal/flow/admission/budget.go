@@ -51,13 +51,22 @@ const (
 // factor f, n greedy tenants leave 1/(1+n*f) free. This is the dynamic threshold of Choudhury and Hahne.
 var shareFactors = [classCount]int64{ClassReplica: 8, ClassStep: 8, ClassUpload: 2, ClassDownload: 1, ClassTransfer: 1, ClassLargeDownload: 1, ClassCreate: 2, ClassBulk: 1}
 
+// A tenant's classes together may hold a multiple of the free capacity too. For memory, that leaves another tenant
+// a quarter, which its largest request needs. maxTenantFactor applies to counts, and to ClassReplica.
+const (
+	memoryTenantFactor = 2
+	maxTenantFactor    = 8
+	// minShareDivisor gives the part of the capacity that a class keeps, whatever the tenant's other classes hold.
+	minShareDivisor = 128
+)
+
 // Account is the unit among which capacity is shared.
 type Account struct {
 	Tenant ids.Tenant
 	Class  Class
 }
 
-// Budget is a semaphore that never waits, and that no account can exhaust. It is safe for concurrent use.
+// Budget is a semaphore that never waits, and that no tenant can exhaust. It is safe for concurrent use.
 // A nil Budget has no limit.
 type Budget struct {
 	capacity int64
@@ -67,11 +76,12 @@ type Budget struct {
 	mutex         sync.Mutex
 	used          int64
 	usedByAccount map[Account]int64
+	usedByTenant  map[ids.Tenant]int64
 }
 
 // NewBudget takes the cause and the unit that its refusals name.
 func NewBudget(capacity int64, cause problem.Reason, unit string) *Budget {
-	return &Budget{capacity: capacity, cause: cause, unit: unit, usedByAccount: map[Account]int64{}}
+	return &Budget{capacity: capacity, cause: cause, unit: unit, usedByAccount: map[Account]int64{}, usedByTenant: map[ids.Tenant]int64{}}
 }
 
 // ReserveAmount returns an error with code Overloaded if amount does not fit, or account has used up its share.
@@ -81,12 +91,35 @@ func (b *Budget) ReserveAmount(account Account, amount int64) error {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	held := b.usedByAccount[account]
-	if held > (b.capacity-b.used-amount)*shareFactors[account.Class] {
+	held, free := b.usedByAccount[account], b.capacity-b.used-amount
+	exceedsTenantShare := held+amount > b.capacity/minShareDivisor && b.usedByTenant[account.Tenant] > free*b.getTenantFactor(account.Class)
+	if exceedsTenantShare || held > free*shareFactors[account.Class] {
 		return newRefusal(b.cause, "this tenant has reached its share of the node's %d %s", b.capacity, b.unit)
 	}
-	b.used, b.usedByAccount[account] = b.used+amount, held+amount
+	b.addUsageLocked(account, amount)
 	return nil
+}
+
+func (b *Budget) getTenantFactor(class Class) int64 {
+	if b.cause == CauseMemory && class != ClassReplica {
+		return memoryTenantFactor
+	}
+	return maxTenantFactor
+}
+
+func (b *Budget) addUsageLocked(account Account, amount int64) {
+	b.used += amount
+	addToEntry(b.usedByAccount, account, amount)
+	addToEntry(b.usedByTenant, account.Tenant, amount)
+}
+
+// addToEntry deletes an entry that becomes 0.
+func addToEntry[Key comparable](sums map[Key]int64, key Key, amount int64) {
+	if sum := sums[key] + amount; sum == 0 {
+		delete(sums, key)
+	} else {
+		sums[key] = sum
+	}
 }
 
 // ReleaseAmount returns all or part of what account has reserved.
@@ -96,12 +129,7 @@ func (b *Budget) ReleaseAmount(account Account, amount int64) {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.used -= amount
-	if held := b.usedByAccount[account] - amount; held == 0 {
-		delete(b.usedByAccount, account)
-	} else {
-		b.usedByAccount[account] = held
-	}
+	b.addUsageLocked(account, -amount)
 }
 
 // GetUsage returns the reserved amount and the capacity. b must not be nil.
