@@ -7,7 +7,8 @@ func AppendRecordJSON(buffer []byte, id ids.EnvelopeID, homeSite ids.Site, steps
 	return StreamRecordJSON(buffer, id, homeSite, steps, func(buffer []byte) []byte { return buffer })
 }
 
-// StreamRecordJSON is AppendRecordJSON, except that after each step it continues with the buffer that flushBuffer returns.
+// StreamRecordJSON is AppendRecordJSON, except that it continues with the buffer that flushBuffer returns. Between two calls of
+// that, it appends the text of at most one step.
 func StreamRecordJSON(buffer []byte, id ids.EnvelopeID, homeSite ids.Site, steps []*Step, flushBuffer func([]byte) []byte) []byte {
 	create, last := steps[0].Request, steps[len(steps)-1]
 	state := State{routing: newRouting(create), version: last.Version, status: last.Status}
@@ -22,10 +23,10 @@ func StreamRecordJSON(buffer []byte, id ids.EnvelopeID, homeSite ids.Site, steps
 	summary := state.BuildSummary(create, reassignments)
 	buffer = appendHeadMembers(append(buffer, '{'), id, summary)
 	buffer = appendString(append(buffer, `,"home_site":`...), homeSite.String())
-	buffer = appendDescription(buffer, summary)
+	buffer = appendDescription(buffer, summary, flushBuffer)
 	buffer = appendFiles(append(buffer, `,"documents":`...), create.Files)
 	buffer = appendMetadata(append(buffer, `,"metadata":`...), create.Metadata)
-	buffer = append(buffer, `,"steps":[`...)
+	buffer = append(flushBuffer(buffer), `,"steps":[`...)
 	for index, step := range steps {
 		buffer = flushBuffer(appendStep(appendSeparator(buffer, index), step, step.Hash))
 	}

@@ -36,9 +36,9 @@ func reassignParty(parties []*Party, request *Request) []*Party {
 	return parties
 }
 
-// AppendSummaryJSON appends the public form of summary.
-func AppendSummaryJSON(buffer []byte, id ids.EnvelopeID, summary *Summary) []byte {
-	buffer = appendDescription(appendHeadMembers(append(buffer, '{'), id, summary), summary)
+// StreamSummaryJSON appends the public form of summary. See StreamRecordJSON for flushBuffer.
+func StreamSummaryJSON(buffer []byte, id ids.EnvelopeID, summary *Summary, flushBuffer func([]byte) []byte) []byte {
+	buffer = appendDescription(appendHeadMembers(append(buffer, '{'), id, summary), summary, flushBuffer)
 	buffer = appendTime(append(buffer, `,"created_at":`...), summary.CreateTimeUnixMicro)
 	buffer = appendTime(append(buffer, `,"updated_at":`...), summary.UpdateTimeUnixMicro)
 	if summary.BulkSendId != nil {
@@ -54,7 +54,7 @@ func appendHeadMembers(buffer []byte, id ids.EnvelopeID, summary *Summary) []byt
 	return appendString(append(buffer, `,"status":`...), summary.Status.GetName())
 }
 
-func appendDescription(buffer []byte, summary *Summary) []byte {
+func appendDescription(buffer []byte, summary *Summary, flushBuffer func([]byte) []byte) []byte {
 	buffer = appendString(append(buffer, `,"title":`...), summary.Title)
 	if summary.ExternalId != "" {
 		buffer = appendString(append(buffer, `,"external_id":`...), summary.ExternalId)
@@ -67,8 +67,8 @@ func appendDescription(buffer []byte, summary *Summary) []byte {
 	}
 	buffer = append(appendImport(buffer, summary.Import, summary.Parties), `,"parties":[`...)
 	for index, party := range summary.Parties {
-		buffer = appendPartyMembers(append(appendSeparator(buffer, index), '{'), party)
+		buffer = appendPartyMembers(append(appendSeparator(flushBuffer(buffer), index), '{'), party)
 		buffer = append(appendString(append(buffer, `,"status":`...), summary.PartyStatuses[index]), '}')
 	}
-	return append(buffer, ']')
+	return flushBuffer(append(buffer, ']'))
 }

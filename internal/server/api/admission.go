@@ -110,12 +110,6 @@ func (c *call) reserveMemory(byteCount int64) error {
 	return c.addReservation(reservation{c.Admission.Memory, c.account, byteCount})
 }
 
-// reserveRecordMemory is for a large record, which stays in memory for as long as the client takes to read it.
-func (c *call) reserveRecordMemory(byteCount int64) error {
-	c.account.Class = admission.ClassBulk
-	return c.reserveMemory(byteCount)
-}
-
 func (c *call) addReservation(added reservation) error {
 	err := added.budget.ReserveAmount(added.account, added.amount)
 	if err == nil {

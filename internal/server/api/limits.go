@@ -20,8 +20,8 @@ const jsonMemoryFactor = 2
 // storeBufferSize estimates the memory that the store holds for one streaming file: one chunk.
 const storeBufferSize = 1 << 20
 
-// maxUnchargedRecordSize exempts ordinary records from the memory budget, so that large ones cannot block them.
-const maxUnchargedRecordSize = 256 << 10
+// maxOrdinaryResponseSize is the memory up to which a record or a page has another share than the large ones, which then cannot block it.
+const maxOrdinaryResponseSize = 256 << 10
 
 // limits holds the timeouts and the admission capacities of one node.
 type limits struct {

@@ -15,40 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/test/knownbug"
 )
-
-// observedExchange calls observeWrite where a slow client blocks the handler.
-type observedExchange struct {
-	*memoryExchange
-	observeWrite func(data []byte)
-}
-
-func (e observedExchange) WriteBody(data []byte) error {
-	e.observeWrite(data)
-	return e.memoryExchange.WriteBody(data)
-}
-
-func TestResponseThatWaitsForItsClientIsChargedToTheMemoryBudget(t *testing.T) {
-	knownbug.ExpectFailure(t, "GS17", "the response is not charged")
-	f := newFixture(t)
-	path := f.startServer().createEnvelope()
-	// The stored record has about 150 KB, and its JSON six times as much.
-	view := `{"type": "view", "party_id": "p1", "metadata": {"note": "` + strings.Repeat(`\u0001`, 1000) + `"}}`
-	for range 150 {
-		f.sendRequest(http.MethodPost, path+"/actions", view, nil).requireStatus(http.StatusOK)
-	}
-	f.options.Admission = admission.NewController(512 << 20)
-	var unchargedBytes int64
-	read := observedExchange{f.newMemoryExchange(testRequest{method: http.MethodGet, path: path}), func(data []byte) {
-		used, _ := f.options.Admission.Memory.GetUsage()
-		unchargedBytes = max(unchargedBytes, int64(len(data))-used)
-	}}
-	newServer(f.options, f.limits).serveExchange(read)
-	require.Equal(t, http.StatusOK, read.status)
-	require.LessOrEqual(t, unchargedBytes, int64(maxUnchargedRecordSize), "the response is not charged")
-}
 
 // The server reads nothing between its last handshake message and resume, like a paused node.
 func TestCreatesThatWereResetDuringAPauseAreNotAppliedOverHTTP2(t *testing.T) {

@@ -11,6 +11,9 @@ import (
 	"serafin.example/store/internal/domain/storeapi"
 )
 
+// maxBufferedPageSize is the stored size above which a list page is streamed.
+const maxBufferedPageSize = 1 << 20
+
 func (c *call) listEnvelopes() error {
 	query, err := parseListQuery(c.request.RawQuery)
 	if err != nil {
@@ -24,16 +27,24 @@ func (c *call) listEnvelopes() error {
 	for _, item := range page.Items {
 		size += item.Summary.SizeVT()
 	}
-	return c.writePage(size, func() ([]byte, error) { return appendListPage(make([]byte, 0, size), page), nil })
+	if size > maxBufferedPageSize {
+		memory := responseMemory{call: c}
+		if err := memory.raiseCharge(int64(size) + computeChunkMemory(maxJSONLength)); err != nil {
+			return err
+		}
+		c.streamAppended(http.StatusOK, func(buffer []byte, flush func([]byte) []byte) []byte { return appendListPage(buffer, page, flush) })
+		return nil
+	}
+	return c.writePage(size, func() ([]byte, error) { return appendListPage(make([]byte, 0, size), page, keepBuffer), nil })
 }
 
-func appendListPage(buffer []byte, page storeapi.ListPage) []byte {
+func appendListPage(buffer []byte, page storeapi.ListPage, flush func([]byte) []byte) []byte {
 	buffer = append(buffer, `{"envelopes":[`...)
 	for index, item := range page.Items {
 		if index > 0 {
 			buffer = append(buffer, ',')
 		}
-		buffer = envelope.AppendSummaryJSON(buffer, item.EnvelopeID, item.Summary)
+		buffer = envelope.StreamSummaryJSON(buffer, item.EnvelopeID, item.Summary, flush)
 	}
 	buffer = strconv.AppendBool(append(buffer, `],"complete":`...), page.IsComplete)
 	if page.NextCursor != "" {
@@ -42,11 +53,10 @@ func appendListPage(buffer []byte, page storeapi.ListPage) []byte {
 	return append(buffer, '}')
 }
 
-// writePage charges a large page, which stays in memory for as long as the client takes to read it:
-// minSize before encodeBody runs, and the rest afterwards.
+// writePage charges minSize before encodeBody runs, and the rest afterwards.
 func (c *call) writePage(minSize int, encodeBody func() ([]byte, error)) error {
-	chargedSize := max(minSize, maxUnchargedRecordSize)
-	if err := c.reserveRecordMemory(int64(chargedSize - maxUnchargedRecordSize)); err != nil {
+	memory := responseMemory{call: c}
+	if err := memory.raiseCharge(int64(minSize)); err != nil {
 		return err
 	}
 	body, err := encodeBody()
@@ -54,7 +64,7 @@ func (c *call) writePage(minSize int, encodeBody func() ([]byte, error)) error {
 		return fmt.Errorf("encode a page: %w", err)
 	}
 	body = append(body, '\n')
-	if err := c.reserveRecordMemory(int64(max(cap(body)-chargedSize, 0))); err != nil {
+	if err := memory.raiseCharge(int64(cap(body))); err != nil {
 		return err
 	}
 	c.writeResponse(http.StatusOK, contentTypeJSON, body)

@@ -11,21 +11,9 @@ const recordChunkSize = 64 << 10
 
 // writeRecord answers with record, or with receipt and its member record if receipt is not nil. After an error it has written nothing.
 func (c *call) writeRecord(status int, id ids.EnvelopeID, record storeapi.Record, receipt *storeapi.Receipt) (err error) {
-	// The response stays in memory for as long as the client takes to read it.
-	if record.EncodedSize > maxUnchargedRecordSize {
-		if err := c.reserveRecordMemory(record.EncodedSize); err != nil {
-			return err
-		}
-	}
-	if record.LoadSteps != nil {
-		c.ticket.ReleasePermits() // The store paces the pages.
-		if record.Steps, err = record.LoadSteps(); err != nil {
-			return err
-		}
-	}
-	c.stopInterimResponses()
-	if receipt != nil {
-		c.exchange.AddHeader("Preference-Applied", "return=representation")
+	memory := responseMemory{call: c}
+	if err := memory.raiseCharge(record.EncodedSize); err != nil {
+		return err
 	}
 	appendBody := func(buffer []byte, flush func([]byte) []byte) []byte {
 		if receipt == nil {
@@ -34,10 +22,32 @@ func (c *call) writeRecord(status int, id ids.EnvelopeID, record storeapi.Record
 		buffer = append(appendReceiptMembers(append(buffer, '{'), *receipt), `,"record":`...)
 		return append(envelope.StreamRecordJSON(buffer, id, record.HomeSite, record.Steps, flush), '}')
 	}
+	var body []byte
 	if record.LoadSteps != nil {
+		c.ticket.ReleasePermits() // The store paces the pages.
+		if record.Steps, err = record.LoadSteps(); err != nil {
+			return err
+		}
+		err = memory.raiseCharge(record.EncodedSize + estimateStreamMemory(record.Steps))
+	} else {
+		body = append(appendBody(c.buffer[:0], keepBuffer), '\n')
+		record.Steps = nil // Only body waits for the client.
+		err = memory.raiseCharge(int64(cap(body)))
+	}
+	if err != nil {
+		return err
+	}
+	c.stopInterimResponses()
+	if receipt != nil {
+		c.exchange.AddHeader("Preference-Applied", "return=representation")
+	}
+	if body == nil {
 		c.streamAppended(status, appendBody)
 	} else {
-		c.writeAppended(status, func(buffer []byte) []byte { return appendBody(buffer, func(body []byte) []byte { return body }) })
+		c.writeResponse(status, contentTypeJSON, body)
+		if cap(body) <= maxCallBufferSize {
+			c.buffer = body
+		}
 	}
 	return nil
 }

@@ -201,9 +201,9 @@ func TestEarlyRefusalClosesStalledConnection(t *testing.T) {
 func TestLargeRecordsShareABudget(t *testing.T) {
 	f := newFixture(t)
 	path := f.startServer().createEnvelope()
-	reassign := `{"type": "reassign", "party_id": "p1", "email": "p1@example.com", "name": "` + strings.Repeat("n", maxUnchargedRecordSize) + `"}`
+	reassign := `{"type": "reassign", "party_id": "p1", "email": "p1@example.com", "name": "` + strings.Repeat("n", maxOrdinaryResponseSize) + `"}`
 	f.sendRequest("POST", path+"/actions", reassign, nil).requireStatus(200)
-	f.options.Admission = admission.NewController(2 * maxUnchargedRecordSize)
+	f.options.Admission = admission.NewController(3 * maxOrdinaryResponseSize) // The JSON has the last name twice.
 	limited, read := newServer(f.options, f.limits), testRequest{method: "GET", path: path}
 	require.Equal(t, http.StatusOK, f.newMemoryExchange(read).runOn(limited))
 	f.sendRequest("POST", path+"/actions", reassign, nil).requireStatus(200)
@@ -212,9 +212,9 @@ func TestLargeRecordsShareABudget(t *testing.T) {
 
 func TestLargeListPagesAreChargedToTheMemoryBudget(t *testing.T) {
 	f := newFixture(t)
-	create := strings.Replace(createJSON, `"name":"`, `"name":"`+strings.Repeat("n", 3*maxUnchargedRecordSize), 1)
+	create := strings.Replace(createJSON, `"name":"`, `"name":"`+strings.Repeat("n", 3*maxOrdinaryResponseSize), 1)
 	f.startServer().sendRequest("POST", "/v1/envelopes", create, nil).requireStatus(201)
-	for budget, expected := range map[int64]int{maxUnchargedRecordSize: http.StatusTooManyRequests, 16 * maxUnchargedRecordSize: http.StatusOK} {
+	for budget, expected := range map[int64]int{maxOrdinaryResponseSize: http.StatusTooManyRequests, 16 * maxOrdinaryResponseSize: http.StatusOK} {
 		f.options.Admission = admission.NewController(budget)
 		require.Equal(t, expected, f.newMemoryExchange(testRequest{method: "GET", path: "/v1/envelopes"}).runOn(newServer(f.options, f.limits)))
 	}
