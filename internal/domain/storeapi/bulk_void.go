@@ -26,3 +26,7 @@ type BulkVoidReport struct {
 	// NextCursor is URL-safe, and empty at the end of the pass.
 	NextCursor string `json:"next_cursor,omitempty"`
 }
+
+// GetMaxSharedSize returns the limit for what each of rowCount rows stores of one request: of the shared members of a
+// bulk send, or the metadata of its void. What those have above 4 KiB may add up to 64 MiB. rowCount must be positive.
+func GetMaxSharedSize(rowCount int) int { return 4<<10 + 64<<20/rowCount }

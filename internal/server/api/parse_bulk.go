@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// Each row stores the shared members. What they have above unlimitedSharedSize may add up to maxExpandedSize.
-	unlimitedSharedSize, maxExpandedSize = 4 << 10, maxBulkLength
 	// maxUnqueuedBulkLength is the body that parses in about a millisecond.
 	maxUnqueuedBulkLength = 64 << 10
 )
@@ -116,7 +114,7 @@ func (b *bulkSend) validateMergedRows() *problem.Error {
 		return problem.Errorf(problem.InvalidRequest, "rows is empty; a bulk send needs at least one row")
 	}
 	sharedSize := b.shared.SizeVT()
-	if maxSize := unlimitedSharedSize + maxExpandedSize/len(b.rows); sharedSize > maxSize {
+	if maxSize := storeapi.GetMaxSharedSize(len(b.rows)); sharedSize > maxSize {
 		return problem.Errorf(problem.TooLarge,
 			"title, documents and metadata have %d bytes, which each row stores; the limit for %d rows is %d", sharedSize, len(b.rows), maxSize)
 	}

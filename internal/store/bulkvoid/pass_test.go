@@ -195,3 +195,36 @@ func FuzzCursor(f *testing.F) {
 		}
 	})
 }
+
+func TestMetadataOfAVoidHasTheLimitOfSharedMembers(t *testing.T) {
+	maxSize := storeapi.GetMaxSharedSize(rowCount)
+	for name, test := range map[string]struct {
+		metadataSize, expectedVoidCount int
+		listDuration                    time.Duration
+	}{
+		"atTheLimit":    {maxSize, rowCount, 0},
+		"aboveTheLimit": {maxSize + 1, 0, 0},
+		"slowList":      {maxSize + 1, 3 * pageLimit, 600 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fake, voidCount := &fakeStore{statuses: slices.Repeat([]envelope.Status{sent}, rowCount)}, 0
+				fake.beforeVoid = func(int) error {
+					voidCount++
+					return nil
+				}
+				listEnvelopes := func(ctx context.Context, query storeapi.ListQuery) (storeapi.ListPage, error) {
+					time.Sleep(test.listDuration)
+					return fake.listEnvelopes(ctx, query)
+				}
+				store := Store{ListEnvelopes: listEnvelopes, VoidEnvelopes: fake.voidEnvelopes, MetadataSize: test.metadataSize}
+				report, err := ContinuePass(t.Context(), store, []byte{1}, "")
+				for report.NextCursor != "" {
+					report, err = ContinuePass(t.Context(), store, []byte{1}, report.NextCursor)
+				}
+				require.Equal(t, test.metadataSize > maxSize, problem.HasCode(err, problem.TooLarge), err)
+				require.Equal(t, test.expectedVoidCount, voidCount)
+			})
+		})
+	}
+}

@@ -25,7 +25,7 @@ func (c *Coordinator) VoidBulkSend(ctx context.Context, tenant ids.Tenant, void 
 		VoidEnvelopes: func(ctx context.Context, envelopeIDs []ids.EnvelopeID) []error {
 			return c.applyToEnvelopes(ctx, tenant, envelopeIDs, void.Request)
 		},
-		CheckClient: void.CheckClient,
+		CheckClient: void.CheckClient, MetadataSize: (&envelope.Request{Metadata: void.Request.Metadata}).SizeVT(),
 	}, void.BulkSendID, void.Cursor)
 }
 
