@@ -17,6 +17,8 @@ type Tenant struct {
 	// EnvelopeCount omits purged envelopes. FileBytes is the size of the distinct files that the others list.
 	EnvelopeCount int64 `json:"envelope_count"`
 	FileBytes     int64 `json:"file_bytes"`
+	// RecordBytes is the size of their steps.
+	RecordBytes int64 `json:"record_bytes"`
 	// RetainSeconds and QuotaBytes are 0 if they are not set.
 	RetainSeconds int64    `json:"retain_seconds"`
 	Holds         []string `json:"holds"`
@@ -38,7 +40,7 @@ type TenantUpdate struct {
 	AllowsShorterRetention bool     `json:"confirm_shorter_retention,omitzero"`
 	Holds                  []string `json:"hold,omitempty"`
 	ReleasedHolds          []string `json:"release,omitempty"`
-	// QuotaBytes limits Tenant.FileBytes. 0 removes the quota.
+	// QuotaBytes limits the sum of Tenant.FileBytes and Tenant.RecordBytes. 0 removes the quota.
 	QuotaBytes *int64 `json:"quota_bytes,omitzero"`
 }
 

@@ -6,6 +6,9 @@
 
 **Cause.** The archiver bounds the envelopes in progress by count. It loads each whole history, and the bundle and its manifest copy it twice more.
 
-**Open.** No fix has been tried. Planned rule: Reserve each record's size from the node's memory budget, or stream the steps into the bundle. The scrub reads whole manifests in the same slots.
+**Fix.** A bundle that is being written takes twice its steps' size from a quarter of the node's memory budget, and waits for that. A larger one runs alone. The record and the manifest are each encoded in one allocation.
+Everything else, such as the scrub, the read-back and the check before an eviction, hashes the record without holding it.
 
-**Test**, expected to fail. `TestRecordsThatAreArchivedAtOnceAreChargedToTheMemoryBudget` blocks the store, and finds six records in progress with nothing charged. It uses records of 500 KB, and does not measure the heap.
+**Test.** `TestRecordsThatAreArchivedAtOnceAreChargedToTheMemoryBudget`, `TestBackgroundShareWaitsAndIsCharged`, `TestVerificationWithoutTheRecordDoesNotAllocateIt`. With the tester's script the highest peak is 926 MiB.
+
+**Cost.** A node writes envelopes with more than an eighth of its budget in steps one at a time. The part of one such envelope that exceeds the quarter is not charged.

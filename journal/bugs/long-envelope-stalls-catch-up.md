@@ -6,6 +6,12 @@
 
 **Cause.** The drain of owed files asks for each owed record whether its envelope is open. `readLastStep` answers by scanning and copying every step, on the event loop, so a page of 64 records reads 64 x 120 MB. The node falls silent and loses the leadership, and its successor starts the pass again.
 
-**Open.** No fix has been tried. Planned rule: The event loop never reads a whole history: seek the last row, decide once per envelope and page, and bound a page by time. `isOwedForPurgedEnvelope`, the archive's rules and `findOwedBases` scan in the same way.
+**Fix.** `readLastStep` scans up to 8 rows or 32 KiB, and then bisects by version. A page of owed records ends once it has read 512 KiB of steps, and the search for bases after 256 KiB per envelope and 4 MiB per batch.
+A purge, a takeover's removal of steps and a declaration had the same mistake, and now work on the compact history of [GT4](long-names-exceed-the-cache.md).
 
-**Test**, expected to fail. `TestStatusOfAnOwedEnvelopeIsReadWithoutItsHistory` counts 400 visited rows for an envelope of 400 steps.
+**Test.** `TestStatusOfAnOwedEnvelopeIsReadWithoutItsHistory`, `TestPageOfOwedRecordsReadsABoundedSizeOfSteps`, `TestPurgeOfACompactHistoryReadsNoStep`. With the tester's script the sites are in sync after 8.4 s, and the other tenant's longest request takes 0.04 s.
+
+**Cost.** A file whose base lies behind the first 256 KiB of its envelope's steps crosses whole in a catch-up.
+
+**What remains.** The first use of an envelope that is in no cache, as after a restart, still scans its steps once on the event loop, though it no longer holds them. A merge or a conflict holds one whole history.
+Avoiding that scan needs a stored summary of each long history.

@@ -6,6 +6,9 @@
 
 **Cause.** Each leader starts 128 expiries at a time by itself, outside admission and the background budget. The creation and the void of the same rows are paced.
 
-**Open.** No fix has been tried. Planned rule: Take expiries from one budget per node. That is safe, because a late action causes the expire step itself.
+**Fix.** The leaders of a node take their expiries in turn from one window of 128 rows, the size with which a bulk send starts. A long history costs one more row per 4 KiB.
+A batch leaves the window after 0.5 s, so a shard in an outage blocks no other. The delay is safe, because a late action causes the expire step itself.
 
-**Test**, expected to fail. `TestSimultaneousExpiriesArePacedLikeTheirBulkSend` caps a site's network in virtual time. Another tenant waits 0.24 s during the send of 3,000 rows, and 1.6 s during their expiry.
+**Test.** `TestSimultaneousExpiriesArePacedLikeTheirBulkSend`, `TestSharedWindowIsGrantedInTurn`. In the tester's script the other tenant's longest request takes 0.18 s.
+
+**Cost.** A node expires at most 128 envelopes per round trip, so after a large expiry reads show `sent` for some seconds.

@@ -124,7 +124,6 @@ func TestDocumentOfABulkSendCrossesTheLinkOnceInACatchUp(t *testing.T) {
 
 // Work takes no virtual time, so a capped network stands for the cores.
 func TestSimultaneousExpiriesArePacedLikeTheirBulkSend(t *testing.T) {
-	knownbug.ExpectFailure(t, "GT3", "the expiries are not paced")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		s.InjectFaults("slow a --bandwidth-mbit 10")
 		expiryTime := time.Now().Add(20 * time.Second).Truncate(time.Second)
@@ -169,7 +168,6 @@ func TestIdleLongPollsCauseNoCallPerShard(t *testing.T) {
 
 // The archiver holds each envelope's steps until its bundle is stored.
 func TestRecordsThatAreArchivedAtOnceAreChargedToTheMemoryBudget(t *testing.T) {
-	knownbug.ExpectFailure(t, "GT5", "the archiver holds uncharged records")
 	runArchiverTest(t, func(t *testing.T, f *archiverFixture) {
 		const envelopeCount, viewCount, metadataSize = 6, 10, 50_000
 		api, view := f.NewUnrecordedClient("a"), client.ActionRequest{Type: client.StepView, PartyID: "p1", Metadata: map[string]string{}}

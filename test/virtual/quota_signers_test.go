@@ -15,7 +15,6 @@ import (
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/dev/history/workload"
 	"serafin.example/store/internal/domain/custody"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -179,7 +178,6 @@ func TestOldQuotaVerdictRefusesNoCreateBesideASlowMeter(t *testing.T) {
 }
 
 func TestQuotaCountsRecords(t *testing.T) {
-	knownbug.ExpectFailure(t, "GE12", "the records exceed the quota tenfold")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		c, metadata := s.NewUnrecordedClient("a"), map[string]string{}
 		for index := range 50 {
@@ -187,14 +185,20 @@ func TestQuotaCountsRecords(t *testing.T) {
 		}
 		setUnrecordedQuota(t, s, 10_000)
 		request := client.CreateRequest{Documents: []client.File{client.NewFile("document", []byte("document"))}, Parties: workload.NewParties(1), Metadata: metadata}
-		for range 3 {
-			if _, err := c.CreateEnvelope(t.Context(), request); err != nil {
-				requireCode(t, client.CodeQuotaExceeded, err)
-				return
-			}
-			time.Sleep(usageLag)
+		create, err := c.CreateEnvelope(t.Context(), request)
+		require.NoError(t, err)
+		time.Sleep(usageLag)
+		for _, site := range []string{"a", "b"} {
+			_, err = s.NewUnrecordedClient(site).CreateEnvelope(t.Context(), request)
+			requireCode(t, client.CodeQuotaExceeded, err)
 		}
-		t.Fatal("the records exceed the quota tenfold")
+		signature := client.ActionRequest{Type: client.StepSign, PartyID: "p1", Metadata: metadata, Files: []client.File{client.NewFile("signature", []byte("signature"))}}
+		_, err = c.ApplyAction(t.Context(), create.EnvelopeID, signature)
+		require.NoError(t, err)
+		require.NoError(t, c.PurgeEnvelope(t.Context(), create.EnvelopeID))
+		time.Sleep(usageLag)
+		_, err = c.CreateEnvelope(t.Context(), request)
+		require.NoError(t, err)
 	}, scenario.WithoutCleanup, withOneShard)
 }
 

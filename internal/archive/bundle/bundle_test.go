@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/iotest"
@@ -145,6 +146,8 @@ func TestEveryFlipAndTruncationIsDamage(t *testing.T) {
 	for _, damaged := range versions {
 		_, err := Verify(bytes.NewReader(damaged), built.Name, nil)
 		require.ErrorIs(t, err, ErrDamaged)
+		_, err = VerifyWithoutRecord(bytes.NewReader(damaged), built.Name)
+		require.ErrorIs(t, err, ErrDamaged)
 		if actual, err := readFile(damaged, built.Files[1], 5, 10); err == nil {
 			require.Equal(t, content[5:15], actual)
 		} else {
@@ -159,6 +162,25 @@ func TestBrokenConnectionIsNoDamage(t *testing.T) {
 		_, err := Verify(io.MultiReader(bytes.NewReader(encoded[:index]), iotest.ErrReader(io.ErrUnexpectedEOF)), built.Name, nil)
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 		require.NotErrorIs(t, err, ErrDamaged)
+		_, err = VerifyWithoutRecord(io.MultiReader(bytes.NewReader(encoded[:index]), iotest.ErrReader(io.ErrUnexpectedEOF)), built.Name)
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+		require.NotErrorIs(t, err, ErrDamaged)
+	}
+}
+
+func TestVerificationWithoutTheRecordDoesNotAllocateIt(t *testing.T) {
+	for _, recordSize := range []int{0, 1, 150, 256, 32 << 20} {
+		source := newSource(newBytes(1, 60))
+		source.Record = newBytes(2, recordSize)
+		built, encoded := buildBytes(t, source)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		manifest, err := VerifyWithoutRecord(bytes.NewReader(encoded), built.Name)
+		runtime.ReadMemStats(&after)
+		require.NoError(t, err)
+		built.Record = nil
+		require.Equal(t, built.Manifest, *manifest)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(8<<20))
 	}
 }
 

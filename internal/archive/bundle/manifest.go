@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"serafin.example/store/internal/base/ids"
 )
@@ -49,39 +50,81 @@ type Manifest struct {
 func (m *Manifest) marshal() ([]byte, error) {
 	stored := StoredManifest{EnvelopeKey: m.EnvelopeKey[:], Version: m.Version, StepHash: m.StepHash[:], Record: m.Record, Files: m.Files.encode()}
 	stored.Files.DataOffset = 0
-	body, err := stored.MarshalVT()
-	if len(body) > maxManifestSize {
-		return nil, fmt.Errorf("the manifest has %d bytes; the limit is %d", len(body), maxManifestSize)
+	size := stored.SizeVT()
+	if size > maxManifestSize {
+		return nil, fmt.Errorf("the manifest has %d bytes; the limit is %d", size, maxManifestSize)
 	}
-	encoded := binary.BigEndian.AppendUint32([]byte(magic), formatVersion)
-	encoded = append(binary.BigEndian.AppendUint32(encoded, uint32(len(body))), body...)
+	encoded := binary.BigEndian.AppendUint32(append(make([]byte, 0, preambleSize+size+checksumSize), magic...), formatVersion)
+	encoded = binary.BigEndian.AppendUint32(encoded, uint32(size))[:preambleSize+size]
+	_, err := stored.MarshalToSizedBufferVT(encoded[preambleSize:])
 	return binary.BigEndian.AppendUint64(encoded, xxh3.Hash(encoded)), err
 }
 
 // ReadManifest reads exactly the manifest from the start of a bundle.
-func ReadManifest(reader io.Reader) (*Manifest, error) {
-	preamble := make([]byte, preambleSize)
-	if err := readFull(reader, preamble); err != nil {
+func ReadManifest(reader io.Reader) (*Manifest, error) { return readManifest(reader, io.ReadAll) }
+
+// ReadManifestWithoutRecord is ReadManifest in memory that does not depend on the size of the record, which the result lacks.
+func ReadManifestWithoutRecord(reader io.Reader) (*Manifest, error) {
+	return readManifest(reader, readAllExceptRecord)
+}
+
+// readManifest takes a readBody whose buffer grows with the bytes that arrive, whatever a damaged size says.
+func readManifest(reader io.Reader, readBody func(io.Reader) ([]byte, error)) (*Manifest, error) {
+	digest, preamble, checksum := xxh3.New(), make([]byte, preambleSize), make([]byte, checksumSize)
+	hashed := io.TeeReader(reader, digest)
+	if err := readFull(hashed, preamble); err != nil {
 		return nil, err
 	}
 	size := int64(binary.BigEndian.Uint32(preamble[len(magic)+4:]))
 	if string(preamble[:len(magic)]) != magic || size > maxManifestSize {
 		return nil, newDamageError("invalid preamble %x", preamble)
 	}
-	buffer := bytes.NewBuffer(preamble) // It grows with the bytes that arrive, whatever a damaged size says.
-	if count, err := buffer.ReadFrom(io.LimitReader(reader, size+checksumSize)); err != nil {
+	remainder := &io.LimitedReader{R: hashed, N: size}
+	body, err := readBody(remainder)
+	if err != nil {
 		return nil, err
-	} else if count < size+checksumSize {
-		return nil, newDamageError("the manifest ends after %d of %d bytes", count, size+checksumSize)
 	}
-	encoded := buffer.Next(preambleSize + int(size))
-	if xxh3.Hash(encoded) != binary.BigEndian.Uint64(buffer.Bytes()) {
+	if remainder.N > 0 {
+		return nil, newDamageError("the manifest ends after %d of %d bytes", size-remainder.N, size)
+	}
+	if err := readFull(reader, checksum); err != nil {
+		return nil, err
+	}
+	if digest.Sum64() != binary.BigEndian.Uint64(checksum) {
 		return nil, newDamageError("the checksum of the manifest does not match")
 	}
-	if version := binary.BigEndian.Uint32(encoded[len(magic):]); version != formatVersion {
+	if version := binary.BigEndian.Uint32(preamble[len(magic):]); version != formatVersion {
 		return nil, fmt.Errorf("the bundle has format version %d; this program reads version %d", version, formatVersion)
 	}
-	return decodeManifest(encoded[preambleSize:], int64(len(encoded)+checksumSize))
+	return decodeManifest(body, int64(preambleSize)+size+checksumSize)
+}
+
+// readAllExceptRecord reads an encoded StoredManifest, and omits the field record if that starts within maxRecordOffset.
+func readAllExceptRecord(reader io.Reader) ([]byte, error) {
+	const recordFieldNumber, maxRecordOffset = 4, 256
+	head, err := io.ReadAll(io.LimitReader(reader, maxRecordOffset))
+	if err != nil {
+		return nil, err
+	}
+	for offset := 0; offset < len(head); {
+		number, wireType, tagSize := protowire.ConsumeTag(head[offset:])
+		if tagSize > 0 && number == recordFieldNumber && wireType == protowire.BytesType {
+			if length, lengthSize := protowire.ConsumeVarint(head[offset+tagSize:]); lengthSize > 0 && length <= maxManifestSize {
+				head, reader = head[:offset:offset], io.MultiReader(bytes.NewReader(head[offset+tagSize+lengthSize:]), reader)
+				if _, err := io.Copy(io.Discard, io.LimitReader(reader, int64(length))); err != nil {
+					return nil, err
+				}
+			}
+			break
+		}
+		_, _, fieldSize := protowire.ConsumeField(head[offset:])
+		if fieldSize < 0 {
+			break
+		}
+		offset += fieldSize
+	}
+	tail, err := io.ReadAll(reader)
+	return append(head, tail...), err
 }
 
 func decodeManifest(encoded []byte, dataOffset int64) (*Manifest, error) {

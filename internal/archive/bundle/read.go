@@ -55,9 +55,18 @@ func OpenFile(ctx context.Context, getRange RangeFunc, file File, offset, length
 // Verify reads a whole bundle, and checks it against name and each stored file against its SHA-256. Unless visitRoot is nil, it
 // gets the bytes of each stored root, which it need not read to the end. They belong to name only if Verify succeeds.
 func Verify(reader io.Reader, name Name, visitRoot func(File, io.Reader) error) (*Manifest, error) {
+	return verifyBundle(reader, name, ReadManifest, visitRoot)
+}
+
+// VerifyWithoutRecord is Verify in memory that does not depend on the size of the record, which the result lacks.
+func VerifyWithoutRecord(reader io.Reader, name Name) (*Manifest, error) {
+	return verifyBundle(reader, name, ReadManifestWithoutRecord, nil)
+}
+
+func verifyBundle(reader io.Reader, name Name, readManifest func(io.Reader) (*Manifest, error), visitRoot func(File, io.Reader) error) (*Manifest, error) {
 	digest := sha256.New()
 	reader = io.TeeReader(reader, digest)
-	manifest, err := ReadManifest(reader)
+	manifest, err := readManifest(reader)
 	if err != nil {
 		return nil, err
 	}

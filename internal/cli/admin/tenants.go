@@ -37,7 +37,7 @@ func ListTenants(ctx context.Context, operator *client.Client, knownNames []stri
 // PrintTenants writes a table, and then a line for each condition that needs the operator's attention.
 func PrintTenants(output io.Writer, tenants []client.Tenant) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "TENANT\tENVELOPES\tFILE BYTES\tQUOTA BYTES\tRETAIN\tHOLDS")
+	fmt.Fprintln(table, "TENANT\tENVELOPES\tFILE BYTES\tQUOTA BYTES\tRETAIN\tHOLDS\tRECORD BYTES")
 	for _, tenant := range tenants {
 		name, fileBytes, quota, retention, holds := tenant.Name, strconv.FormatInt(tenant.FileBytes, 10), "-", "-", "-"
 		if strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsGraphic(r) }) {
@@ -55,7 +55,7 @@ func PrintTenants(output io.Writer, tenants []client.Tenant) error {
 		if len(tenant.Holds) > 0 {
 			holds = fmt.Sprintf("%q", tenant.Holds)
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", name, tenant.EnvelopeCount, fileBytes, quota, retention, holds)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%d\n", name, tenant.EnvelopeCount, fileBytes, quota, retention, holds, tenant.RecordBytes)
 	}
 	for _, tenant := range tenants {
 		if tenant.IsPolicyIncomplete {

@@ -254,6 +254,8 @@ type Usage struct {
 	// An ids.Tenant.
 	Tenant        []byte `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	EnvelopeCount int64  `protobuf:"varint,2,opt,name=envelope_count,json=envelopeCount,proto3" json:"envelope_count,omitempty"`
+	// The size of the steps of those envelopes. 0 before cluster version 6.
+	RecordBytes int64 `protobuf:"varint,7,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
 	// The distinct files whose rank is below rank_limit, in ascending order of rank, and their sizes.
 	FileRanks []uint64 `protobuf:"fixed64,4,rep,packed,name=file_ranks,json=fileRanks,proto3" json:"file_ranks,omitempty"`
 	FileSizes []int64  `protobuf:"varint,5,rep,packed,name=file_sizes,json=fileSizes,proto3" json:"file_sizes,omitempty"`
@@ -307,6 +309,13 @@ func (x *Usage) GetEnvelopeCount() int64 {
 	return 0
 }
 
+func (x *Usage) GetRecordBytes() int64 {
+	if x != nil {
+		return x.RecordBytes
+	}
+	return 0
+}
+
 func (x *Usage) GetFileRanks() []uint64 {
 	if x != nil {
 		return x.FileRanks
@@ -352,10 +361,11 @@ const file_internal_domain_custody_custody_proto_rawDesc = "" +
 	"\tPlacement\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12'\n" +
 	"\x0fplaced_sequence\x18\x02 \x01(\x03R\x0eplacedSequence\x12+\n" +
-	"\x11released_sequence\x18\x03 \x01(\x03R\x10releasedSequence\"\xb7\x01\n" +
+	"\x11released_sequence\x18\x03 \x01(\x03R\x10releasedSequence\"\xda\x01\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12%\n" +
-	"\x0eenvelope_count\x18\x02 \x01(\x03R\renvelopeCount\x12\x1d\n" +
+	"\x0eenvelope_count\x18\x02 \x01(\x03R\renvelopeCount\x12!\n" +
+	"\frecord_bytes\x18\a \x01(\x03R\vrecordBytes\x12\x1d\n" +
 	"\n" +
 	"file_ranks\x18\x04 \x03(\x06R\tfileRanks\x12\x1d\n" +
 	"\n" +

@@ -18,7 +18,7 @@ func ComputeFileRank(seed uint64, hash []byte, size int64) uint64 {
 
 // Total is the usage of a tenant in all shards.
 type Total struct {
-	EnvelopeCount, FileBytes int64
+	EnvelopeCount, FileBytes, RecordBytes int64
 	// StandardError bounds the relative standard error of FileBytes. It is 0 if FileBytes is exact.
 	StandardError float64
 }
@@ -27,6 +27,7 @@ type Total struct {
 func SumUsage(shards []*Usage) (total Total) {
 	rankLimit := math.Float64bits(math.Inf(1))
 	for _, usage := range shards {
+		total.RecordBytes += usage.RecordBytes
 		if total.EnvelopeCount += usage.EnvelopeCount; usage.RankLimit != nil {
 			rankLimit = min(rankLimit, *usage.RankLimit)
 		}

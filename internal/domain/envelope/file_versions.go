@@ -31,9 +31,11 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, requestsByVersion
 	versions.replacedBy, versions.replacedUnderName = map[ids.Hash]replacement{}, map[ids.Hash]map[string]replacement{}
 	versions.contentsByName, versions.isNameGuarded = map[string][]ids.Hash{}, map[string]bool{}
 	versions.documentNames, versions.isInitialName, versions.isShownCopy = map[ids.Hash][]string{}, map[string]bool{}, map[ids.Hash]bool{}
+	// The result must not depend on which of the requests the caller has stripped.
 	for stepVersion, request := range requestsByVersion {
-		versions.applyFiles(request, stepVersion)
+		versions.applyFiles(request.StripText(), stepVersion)
 	}
+	r = r.StripText()
 	for index, file := range r.Files {
 		if !file.hasPrecondition() {
 			continue

@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -118,15 +120,15 @@ type ArchiveEnvelope struct {
 	Version       uint32
 	StepHash      ids.Hash
 	TimeUnixMicro int64
-	// Steps holds the chain as encoded StoredStep messages.
-	Steps [][]byte
+	// StepsSize is the stored size of the chain.
+	StepsSize int
 	// Files holds the distinct files of the chain and of the branches.
 	Files []ids.FileInfo
 }
 
 // ReadArchiveEnvelope never returns nil.
 func ReadArchiveEnvelope(storage Reader, key ids.EnvelopeKey) *ArchiveEnvelope {
-	source := readHistory(storage, key)
+	source := readCompactHistory(storage, key)
 	result := &ArchiveEnvelope{Key: key, Locator: readAnyLocator(storage, key), IsTerminal: source.isArchivable()}
 	if !source.exists() || source.isPurged {
 		return result
@@ -138,8 +140,19 @@ func ReadArchiveEnvelope(storage Reader, key ids.EnvelopeKey) *ArchiveEnvelope {
 		files = append(files, mustDecodeRow[StoredStep](value).GetStep().GetRequest().GetFileInfos(key.GetTenant())...)
 		return true
 	})
-	result.Steps, result.Files = getEncodedSteps(source.steps), getDistinctFiles(newFileReferences(files, false))
+	result.StepsSize, result.Files = source.encodedSize, getDistinctFiles(newFileReferences(files, false))
 	return result
+}
+
+// EncodeBundleRecord returns the chain as a BundleRecord, in one allocation. storage must be the snapshot from which e was read.
+func (e *ArchiveEnvelope) EncodeBundleRecord(storage Reader) []byte {
+	const stepsFieldNumber, maxFieldHeaderSize = 1, 1 + binary.MaxVarintLen32
+	record := make([]byte, 0, e.StepsSize+int(e.Version)*maxFieldHeaderSize)
+	storage.Scan(makeStepKey(e.Key, 1), makeStepKey(e.Key, e.Version+1), func(_, step []byte) bool {
+		record = protowire.AppendBytes(protowire.AppendTag(record, stepsFieldNumber, protowire.BytesType), step)
+		return true
+	})
+	return record
 }
 
 // FindNextEnvelope returns the first envelope or tombstone whose key is not below cursor.

@@ -16,8 +16,10 @@ import (
 const (
 	// maxListedBases is the number of preceding files among which a base is looked for.
 	maxListedBases = 16
-	// maxScannedVersion bounds the time for which one owed envelope occupies the leader.
-	maxScannedVersion = 128
+	// These bound the time for which one owed envelope, and one batch, occupy the leader.
+	maxScannedVersion   = 128
+	maxEnvelopeScanSize = 256 << 10
+	maxBatchScanSize    = 4 << 20
 )
 
 // ListBases returns the newest files of an envelope that the peer site probably holds. Only a leader knows any.
@@ -41,17 +43,22 @@ func (r *Replica) ListBases(key ids.EnvelopeKey) []ids.FileInfo {
 	})
 }
 
-// findOwedBases covers all files of the envelopes of items. Like readLastStep it bypasses the cache.
+// findOwedBases covers the files of the envelopes of items, up to the limits of its scan. Like readLastStep it bypasses the cache.
 func (m *machine) findOwedBases(items []owedItem) storeapi.Bases {
 	bases, isScanned := storeapi.Bases{}, map[ids.EnvelopeKey]bool{}
+	steps := &meteredReader{Reader: m.storage}
 	for _, item := range items {
+		if steps.byteCount > maxBatchScanSize {
+			break
+		}
 		if len(item.record.EnvelopeKey) == 0 || countOwedBytes(item) <= storeapi.MinBaseSize || isScanned[ids.EnvelopeKey(item.record.EnvelopeKey)] {
 			continue
 		}
 		key := ids.EnvelopeKey(item.record.EnvelopeKey)
 		isScanned[key] = true
 		var earlier []*envelope.File
-		m.storage.Scan(makeStepKey(key, 1), makeStepKey(key, maxScannedVersion+1), func(_, value []byte) bool {
+		maxByteCount := steps.byteCount + maxEnvelopeScanSize
+		steps.Scan(makeStepKey(key, 1), makeStepKey(key, maxScannedVersion+1), func(_, value []byte) bool {
 			files := mustDecode[StoredStep](bytes.Clone(value)).GetStep().GetRequest().GetFiles()
 			for _, file := range files {
 				if base := selectBase(file, earlier[max(len(earlier)-maxListedBases, 0):]); base != nil {
@@ -60,7 +67,7 @@ func (m *machine) findOwedBases(items []owedItem) storeapi.Bases {
 				}
 			}
 			earlier = append(earlier, files...)
-			return true
+			return steps.byteCount <= maxByteCount
 		})
 	}
 	return bases

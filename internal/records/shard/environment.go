@@ -133,11 +133,15 @@ type Options struct {
 	// CacheSize is the approximate limit for cached envelopes, in bytes. The filter of stored envelopes takes
 	// half as much again.
 	CacheSize int
+	// CompactHistories is shared by the shards of a node. nil gives the shard its own, of CacheSize.
+	CompactHistories *CompactHistoryCache
 	// Background limits the CPU time that the peer's backlog takes on this node. It may be nil.
 	Background *pacing.BackgroundBudget
 	// ShipmentPacer is shared by the shards of a node. nil gives the shard its own.
 	ShipmentPacer *pacing.SharedPacer
-	// RequestFlush is required with ShipmentPacer or Clocks.RequestComparison. It is called from other threads.
+	// ExpiryWindow is shared by the shards of a node, and has ExpiryWindowSize. nil gives the shard its own.
+	ExpiryWindow *pacing.SharedWindow
+	// RequestFlush is required with ShipmentPacer, ExpiryWindow or Clocks.RequestComparison. It is called from other threads.
 	RequestFlush func()
 	// LeaseIdleTimeout is how long after the last request the leader still renews its lease from the
 	// peer. The first create after that costs one more round trip. 0 means no limit.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/records/crosssite"
 )
 
@@ -20,6 +22,12 @@ const (
 	expiryHorizon    = time.Minute
 	expiryTimeout    = 3 * time.Second
 	expiryRetryDelay = time.Second
+	// ExpiryWindowSize is the cost of the expiries that a node has in flight, like the first window of a bulk send.
+	// Each costs 1, and 1 more per bytesPerExpiryCost of its history.
+	ExpiryWindowSize   = 128
+	bytesPerExpiryCost = 4 << 10
+	// maxExpiryHoldTime is how long a batch counts against the window, so that a shard in an outage does not block the others.
+	maxExpiryHoldTime = 500 * time.Millisecond
 )
 
 // expiryScanner drives the expire steps of envelopes that no action touches. An action that comes late
@@ -34,6 +42,9 @@ type expiryScanner struct {
 	// nextScanTime is in Unix microseconds.
 	nextScanTime int64
 	isRunning    bool
+	// window is nil until its first use. The running batch leaves it at releaseTime.
+	window      *pacing.WindowUser
+	releaseTime time.Time
 	// hasFailure means that a row before cursor needs another attempt, which starts at retryTime.
 	hasFailure bool
 	retryTime  time.Time
@@ -70,18 +81,27 @@ func (s *expiryScanner) expireEnvelopes() {
 		s.restartScan()
 	}
 	if s.isRunning {
+		if s.isDue(s.releaseTime) {
+			s.leaveWindow()
+		}
 		return
 	}
 	now, isDue := s.planExpiryScan()
 	if !isDue {
+		s.leaveWindow()
 		return
 	}
-	operations := s.scanExpiryRows(now)
-	if len(operations) == 0 {
+	maxCost := s.getWindow().ReserveFreeCost()
+	if maxCost == 0 {
+		return
+	}
+	operations, cost := s.scanExpiryRows(now, maxCost)
+	if s.window.SetCost(cost); len(operations) == 0 {
 		s.planExpiryScan()
 		return
 	}
-	s.isRunning = true
+	s.isRunning, s.releaseTime = true, s.now.Add(maxExpiryHoldTime)
+	s.isDue(s.releaseTime)
 	// Marked as forwarded, an operation is never sent to the peer, which expires its own envelopes.
 	s.operations.startOperations(&Operations{Operations: operations, TimeoutMilliseconds: uint32(expiryTimeout.Milliseconds())}, callerEvidence{isForwarded: true}, func(reply *Reply) {
 		for _, result := range reply.Results {
@@ -89,9 +109,19 @@ func (s *expiryScanner) expireEnvelopes() {
 			s.hasFailure = s.hasFailure || result.NeedsRetry || problem.HasCode(err, problem.Unavailable) || problem.HasCode(err, problem.Overloaded)
 		}
 		s.isRunning, s.nextScanTime = false, 0
+		s.leaveWindow()
 		s.isDue(s.now.Add(expiryBatchDelay))
 	})
 }
+
+func (s *expiryScanner) getWindow() *pacing.WindowUser {
+	if options := &s.machine.options; s.window == nil {
+		s.window = cmp.Or(options.ExpiryWindow, pacing.NewSharedWindow(ExpiryWindowSize)).NewUser(options.RequestFlush)
+	}
+	return s.window
+}
+
+func (s *expiryScanner) leaveWindow() { s.getWindow().SetCost(0) }
 
 // planExpiryScan returns the earliest possible time if a scan is due, and otherwise arranges a Flush for it.
 func (s *expiryScanner) planExpiryScan() (now int64, isDue bool) {
@@ -101,13 +131,14 @@ func (s *expiryScanner) planExpiryScan() (now int64, isDue bool) {
 	return now, isCertain && s.isDue(s.now.Add(time.Duration(delay)*time.Microsecond))
 }
 
-// scanExpiryRows advances the cursor, and returns an operation for each due envelope that this site can order.
-func (s *expiryScanner) scanExpiryRows(now int64) (operations []*Operation) {
+// scanExpiryRows advances the cursor, and returns an operation for each due envelope that this site can order,
+// until their cost reaches maxCost.
+func (s *expiryScanner) scanExpiryRows(now int64, maxCost int) (operations []*Operation, cost int) {
 	if s.cursor == nil {
 		s.cursor = []byte{prefixExpiry}
 	}
 	s.nextScanTime = now + expiryHorizon.Microseconds()
-	start, end, rowCount := s.cursor, appendExpiryPrefix(nil, s.nextScanTime), 0
+	start, end, rowCount, hasMore := s.cursor, appendExpiryPrefix(nil, s.nextScanTime), 0, false
 	// The cursor is beyond end only if the clock was set back.
 	if bytes.Compare(start, end) >= 0 {
 		start = appendExpiryPrefix(nil, now)
@@ -118,22 +149,24 @@ func (s *expiryScanner) scanExpiryRows(now int64) (operations []*Operation) {
 			s.nextScanTime = expiryTime
 			return false
 		}
-		if rowCount++; rowCount > expiryBatchLength {
+		rowCount++
+		if hasMore = rowCount > expiryBatchLength || cost >= maxCost; hasMore {
 			s.cursor, s.nextScanTime = bytes.Clone(key), now+expiryBatchDelay.Microseconds()
 			return false
 		}
 		due := ids.EnvelopeKey(key[len(key)-ids.EnvelopeKeyLength:])
 		if s.protocol.CanAppendStep(crosssite.Birth{Origin: due.GetOrigin(), Position: binary.BigEndian.Uint64(value)}) {
 			operations = append(operations, &Operation{Kind: OperationKind_OPERATION_KIND_WRITE, EnvelopeKey: due[:], Request: envelope.NewExpireRequest()})
+			cost += 1 + s.machine.histories.getCompactHistory(due).encodedSize/bytesPerExpiryCost
 		}
 		return true
 	})
 	// The retry waits for the end of the pass, so that rows that keep failing hold up no others.
-	if s.hasFailure && s.retryTime.IsZero() && rowCount <= expiryBatchLength {
+	if s.hasFailure && s.retryTime.IsZero() && !hasMore {
 		s.retryTime = s.now.Add(expiryRetryDelay)
 		s.isDue(s.retryTime)
 	}
-	return operations
+	return operations, cost
 }
 
 // ensureExpiryFiles is ensureStepFiles, except that it fails at once for a file that this site still owes, because the

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
@@ -9,8 +8,12 @@ import (
 	"serafin.example/store/internal/domain/envelope"
 )
 
-// maxForwardBatch bounds the operations of one forwarded call.
-const maxForwardBatch = 64
+// A forwarded call has at most maxForwardBatch operations. Their requests, or the records that they read, have at most
+// maxForwardSize bytes unless there is only one, because each operation waits for all bytes of its call.
+const (
+	maxForwardBatch = 64
+	maxForwardSize  = 256 << 10
+)
 
 // watchKey identifies the step for which a forwarded action waits in the mirror.
 type watchKey struct {
@@ -105,10 +108,27 @@ func (f *forwarder) sendForwards() {
 	}
 	f.forwardQueue = nil
 	for _, waiters := range [...][]suspension{writes, reads} {
-		for batch := range slices.Chunk(waiters, maxForwardBatch) {
-			f.sendForwardBatch(batch)
+		for len(waiters) > 0 {
+			count := f.countBatch(waiters)
+			f.sendForwardBatch(waiters[:count])
+			waiters = waiters[count:]
 		}
 	}
+}
+
+// countBatch returns how many of the first waiters share a call.
+func (f *forwarder) countBatch(waiters []suspension) int {
+	size := 0
+	for index, waiter := range waiters {
+		o := waiter.operation
+		if size += o.SizeVT(); o.Kind == OperationKind_OPERATION_KIND_READ {
+			size += f.machine.histories.getCompactHistory(o.key).encodedSize
+		}
+		if index == maxForwardBatch || index > 0 && size > maxForwardSize {
+			return index
+		}
+	}
+	return len(waiters)
 }
 
 func (f *forwarder) sendForwardBatch(waiters []suspension) {

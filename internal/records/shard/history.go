@@ -35,7 +35,7 @@ type historyStep struct {
 
 type stepDetails struct {
 	encoded []byte
-	// strippedRequest is the request without its metadata. It replaces encoded in a compact history.
+	// strippedRequest has only the type and the files of the request. It replaces encoded in a compact history.
 	strippedRequest []byte
 	requestID       requestDigest
 	fingerprint     requestDigest
@@ -188,7 +188,7 @@ func (h *history) mustAppendEncoded(encoded []byte, buffer *decodedStep) {
 	}
 }
 
-// truncateSteps keeps the steps up to version, and no purge.
+// truncateSteps keeps the steps up to version, which must be complete, and no purge.
 func (h *history) truncateSteps(version uint32) {
 	kept, buffer := h.steps[:version], &decodedStep{}
 	*h = history{key: h.key, size: historyOverhead}
@@ -197,7 +197,7 @@ func (h *history) truncateSteps(version uint32) {
 	}
 }
 
-// decodeRequest may omit the metadata.
+// decodeRequest returns only the type and the files, with abbreviated names, of a step that is not complete.
 func (s *historyStep) decodeRequest() *envelope.Request {
 	if s.strippedRequest != nil {
 		return mustDecode[envelope.Request](s.strippedRequest)

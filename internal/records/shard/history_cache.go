@@ -76,7 +76,11 @@ type historyCache struct {
 	filter  envelopeFilter
 	// bulk holds new rows of bulk sends until they are answered or used, so that they evict nothing
 	// from active. compact holds the large histories that active has evicted. An envelope is in at most one of the three.
-	active, bulk, compact generationalCache
+	active, bulk generationalCache
+	// compact may evict during a command, so a history that changes is first moved to active.
+	compact compactCacheView
+	// usedCompactSizes has the sizes with which the compact histories that are in use entered active. findRequest can raise them.
+	usedCompactSizes map[*history]int
 	// recentCreates includes the envelopes of the current command, which a scan of storage cannot find.
 	recentCreates map[ids.CreateKey]ids.EnvelopeKey
 }
@@ -84,7 +88,8 @@ type historyCache struct {
 func newHistoryCache(storage rowReader, maxSize int) *historyCache {
 	return &historyCache{
 		storage: storage, filter: newEnvelopeFilter(storage, maxSize/2), recentCreates: map[ids.CreateKey]ids.EnvelopeKey{},
-		active: newGenerationalCache(maxSize), bulk: newGenerationalCache(maxSize / bulkCacheDivisor), compact: newGenerationalCache(maxSize),
+		active: newGenerationalCache(maxSize), bulk: newGenerationalCache(maxSize / bulkCacheDivisor),
+		compact: NewCompactHistoryCache(maxSize).newView(), usedCompactSizes: map[*history]int{},
 	}
 }
 
@@ -98,23 +103,45 @@ func (c *historyCache) startCommand() {
 	}
 }
 
-// evictActiveEntries requires that storage holds all commands.
+// evictActiveEntries requires that storage holds all commands. Afterwards active is within a small multiple of its limit.
 func (c *historyCache) evictActiveEntries() {
+	for used, size := range c.usedCompactSizes {
+		c.active.currentSize += max(used.size-size, 0)
+	}
+	clear(c.usedCompactSizes)
 	if !c.active.isFull() {
 		return
 	}
-	c.compact.evictOldEntries()
-	for key, evicted := range c.active.previous {
-		if c.active.current[key] == nil {
-			c.retainCompactCopy(evicted)
+	var evicted []*history
+	evictHistory := func(source *history) {
+		if c.isWorthCompacting(source) {
+			evicted = append(evicted, source)
 		}
 	}
-	for key, retained := range c.active.current {
-		if retained.size > maxActiveHistorySize && retained.canCompact() {
-			c.active.current[key] = retained.newCompactCopy()
+	for key, source := range c.active.previous {
+		if c.active.current[key] == nil {
+			evictHistory(source)
+		}
+	}
+	isOversized := func(source *history) bool { return source.size > min(maxActiveHistorySize, c.active.maxGenerationSize) }
+	retainedSize := 0
+	for _, source := range c.active.current {
+		if !isOversized(source) {
+			retainedSize += source.size
+		}
+	}
+	for key, source := range c.active.current {
+		if isOversized(source) || retainedSize > 2*c.active.maxGenerationSize {
+			evictHistory(source)
+			delete(c.active.current, key)
 		}
 	}
 	c.active.evictOldEntries()
+	// The order of a map would make the simulation unrepeatable.
+	slices.SortFunc(evicted, func(a, b *history) int { return bytes.Compare(a.key[:], b.key[:]) })
+	for _, source := range evicted {
+		c.compact.addHistory(source.newCompactCopy())
+	}
 }
 
 // readWithoutCaching returns a history in which every step is complete. It requires that storage holds all commands.
@@ -127,17 +154,15 @@ func (c *historyCache) readWithoutCaching(key ids.EnvelopeKey) *history {
 
 // loadForPage is for an envelope that findCached did not find. It evicts nothing from active.
 func (c *historyCache) loadForPage(key ids.EnvelopeKey) *history {
-	loaded := readHistory(c.storage, key)
-	c.compact.evictOldEntries()
-	c.retainCompactCopy(loaded)
+	loaded := readCompactHistory(c.storage, key)
+	if c.isWorthCompacting(loaded) {
+		c.compact.addHistory(loaded.newCompactCopy())
+	}
 	return loaded
 }
 
-func (c *historyCache) retainCompactCopy(source *history) {
-	isLarge := source.isCompact || source.size >= min(minCompactedSize, c.active.maxGenerationSize/4)
-	if isLarge && source.canCompact() {
-		c.compact.addHistory(source.newCompactCopy())
-	}
+func (c *historyCache) isWorthCompacting(source *history) bool {
+	return source.canCompact() && (source.isCompact || source.size >= min(minCompactedSize, c.active.maxGenerationSize/4))
 }
 
 // recordCreate takes each envelope whose first step the current command writes.
@@ -151,12 +176,15 @@ func (c *historyCache) findCached(key ids.EnvelopeKey) *history {
 	if found := c.active.findCached(key); found != nil {
 		return found
 	}
-	return cmp.Or(c.bulk.findCached(key), c.compact.findCached(key))
+	if found := c.bulk.findCached(key); found != nil {
+		return found
+	}
+	return c.compact.findCached(key)
 }
 
-// getHistory returns a history in which every step is complete.
+// getHistory returns a history in which every step is complete. That can take 128 MiB, so it is only for merges and conflicts.
 func (c *historyCache) getHistory(key ids.EnvelopeKey) *history {
-	found := c.getCompactHistory(key)
+	found := c.activateHistory(key, readHistory)
 	if previousSize := found.size; found.isCompact {
 		found.replaceSteps(0, found.mustLoadSteps(c.storage, 0, len(found.steps), math.MaxInt))
 		found.isCompact = false
@@ -167,12 +195,20 @@ func (c *historyCache) getHistory(key ids.EnvelopeKey) *history {
 
 // getCompactHistory is for an envelope that probably exists.
 func (c *historyCache) getCompactHistory(key ids.EnvelopeKey) *history {
+	found := c.activateHistory(key, readCompactHistory)
+	if found.isCompact && c.usedCompactSizes[found] == 0 {
+		c.usedCompactSizes[found] = found.size
+	}
+	return found
+}
+
+func (c *historyCache) activateHistory(key ids.EnvelopeKey, readStored func(Reader, ids.EnvelopeKey) *history) *history {
 	found := c.active.findCached(key)
 	if found != nil {
 		return found
 	}
 	if found = cmp.Or(c.bulk.takeCached(key), c.compact.takeCached(key)); found == nil {
-		found = readHistory(c.storage, key)
+		found = readStored(c.storage, key)
 	}
 	return c.active.addHistory(found)
 }
@@ -274,9 +310,13 @@ func (c *historyCache) addEmptyHistory(key ids.EnvelopeKey, isBulk bool) *histor
 
 // recordGrowth takes the size that a cached history has gained.
 func (c *historyCache) recordGrowth(grown *history, size int) {
-	if grown.getVersion() == 1 && c.bulk.current[grown.key] != nil {
-		c.bulk.currentSize += size
-	} else {
+	switch {
+	case grown.getVersion() != 1 || c.bulk.current[grown.key] == nil:
 		c.active.currentSize += size
+	case grown.size < minCompactedSize:
+		c.bulk.currentSize += size
+	default:
+		// An idle shard would retain a large row in bulk.
+		c.active.addHistory(c.bulk.takeCached(grown.key))
 	}
 }

@@ -67,7 +67,7 @@ func TestLongEnvelopesAreNotReadAgainAfterEviction(t *testing.T) {
 	for number := range envelopeCount {
 		key := ids.EnvelopeKey(newLifecycleAppend(number, 0).EnvelopeKey)
 		expected, actual := readHistory(p, key), reader.getCompactHistory(key)
-		require.Equal(t, mustEncode(expected.buildSummary()), mustEncode(actual.buildSummary()))
+		require.Equal(t, encodeSummary(p, expected), encodeSummary(counter, actual))
 		require.Equal(t, getStepFiles(key, expected.steps), getStepFiles(key, actual.steps))
 		require.Equal(t, []ids.EnvelopeKey{key}, p.machine.histories.scanCreatedKeys(key.GetCreateKey()))
 	}

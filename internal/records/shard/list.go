@@ -99,8 +99,8 @@ func (e *operationEvaluator) readListPage(query *ListQuery, isShown func(*histor
 		case e.machine.checkUnblocked(source.key[:], nil) != nil:
 		case isShown(source):
 			page.DependsOnOneSite = page.DependsOnOneSite || e.mayOweActionFile(source)
-			summary := source.buildSummary()
-			page.Items, summarySize = append(page.Items, &ListItem{Position: positions[index][:], Summary: summary}), summarySize+source.estimateSummarySize()
+			summary, decodedSize := source.buildSummary(e.machine.storage)
+			page.Items, summarySize = append(page.Items, &ListItem{Position: positions[index][:], Summary: summary}), summarySize+decodedSize
 			reader.loadedSize = max(reader.loadedSize, summarySize)
 		default:
 			hasOmission = true
@@ -155,22 +155,16 @@ func (e *operationEvaluator) findLastTentativeStep(query *ListQuery, page *ListP
 	return position
 }
 
-func (h *history) buildSummary() *envelope.Summary {
+// buildSummary decodes the create and the last reassignment of each party, and also returns their size.
+func (h *history) buildSummary(storage Reader) (summary *envelope.Summary, decodedSize int) {
 	var reassignments []*envelope.Request
-	for index := range h.steps {
-		if h.steps[index].stepDetails != nil && h.steps[index].stepType == envelope.StepType_STEP_TYPE_REASSIGN {
-			reassignments = append(reassignments, h.steps[index].decodeRequest())
+	for index, step := range slices.Backward(h.steps) {
+		if step.stepDetails == nil || step.reassignedPartyID == nil ||
+			slices.ContainsFunc(reassignments, func(later *envelope.Request) bool { return later.PartyId == *step.reassignedPartyID }) {
+			continue
 		}
+		complete := h.loadCompleteStep(storage, index)
+		reassignments, decodedSize = append(reassignments, complete.decodeRequest()), decodedSize+complete.estimateSize()
 	}
-	return h.state.BuildSummary(h.steps[0].decodeRequest(), reassignments)
-}
-
-// estimateSummarySize returns the size of the steps that buildSummary decodes.
-func (h *history) estimateSummarySize() (size int) {
-	for index := range h.steps {
-		if step := &h.steps[index]; index == 0 || step.stepDetails != nil && step.stepType == envelope.StepType_STEP_TYPE_REASSIGN {
-			size += step.estimateSize()
-		}
-	}
-	return size
+	return h.state.BuildSummary(h.steps[0].decodeRequest(), reassignments), decodedSize + h.steps[0].estimateSize()
 }

@@ -1,9 +1,11 @@
 package shard
 
 // The backfill derives the rows of cluster version 5 from stored steps: the usage and the list rows of party terms.
+// From cluster version 6 a second pass counts the bytes of records. It uses Header.BackfillCursor once IsBackfillComplete is set.
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"serafin.example/store/internal/base/clusterversion"
@@ -23,11 +25,43 @@ func (m *machine) isBackfilled(key ids.EnvelopeKey) bool {
 	return m.header.IsBackfillComplete || bytes.Compare(m.buffers.makeStepKey(key, 1), m.header.BackfillCursor) < 0
 }
 
-// advanceBackfill adds the next steps, which may be from before cluster version 5.
+// isRecordCounted reports whether tenantTotals.recordBytes includes the envelope.
+func (m *machine) isRecordCounted(key ids.EnvelopeKey) bool {
+	return m.header.IsBackfillComplete && bytes.Compare(m.buffers.makeStepKey(key, 1), m.header.BackfillCursor) < 0
+}
+
+// needsBackfill covers the passes of the shard's cluster version.
+func (m *machine) needsBackfill() bool {
+	_, end := getPrefixRange(prefixStep)
+	return !m.header.IsBackfillComplete || m.isVersionActive(clusterversion.CorrectedRules) && !bytes.Equal(m.header.BackfillCursor, end)
+}
+
 func (m *machine) advanceBackfill() {
-	if m.header.IsBackfillComplete {
-		return
+	if !m.header.IsBackfillComplete {
+		m.backfillSteps()
 	}
+	if m.header.IsBackfillComplete && m.needsBackfill() {
+		m.backfillRecordBytes()
+	}
+}
+
+// backfillRecordBytes counts the next envelopes, and moves the cursor past their rows.
+func (m *machine) backfillRecordBytes() {
+	for rowCount, size := 0, 0; rowCount < maxBackfillRows && size < maxBackfillSize; {
+		key, isFound := FindNextEnvelope(m.storage, bytes.TrimPrefix(m.header.BackfillCursor, []byte{prefixStep}))
+		if !isFound {
+			_, m.header.BackfillCursor = getPrefixRange(prefixStep)
+			return
+		}
+		source := readCompactHistory(m.storage, key)
+		m.header.BackfillCursor = makeStepKey(key, math.MaxUint32)
+		m.changeRecordBytes(key, source.getRecordBytes())
+		rowCount, size = rowCount+len(source.steps), size+source.encodedSize
+	}
+}
+
+// backfillSteps adds the next steps, which may be from before cluster version 5.
+func (m *machine) backfillSteps() {
 	start, end := getPrefixRange(prefixStep)
 	if len(m.header.BackfillCursor) > 0 {
 		start = m.header.BackfillCursor
@@ -47,7 +81,7 @@ func (m *machine) advanceBackfill() {
 		key, stored := ids.EnvelopeKey(row.Key[1:]), mustDecodeRow[StoredStep](row.Value)
 		m.addUsage(key, stored)
 		if stored.Step.Version == 1 {
-			m.buffers.after.loadEntries(m.histories.readWithoutCaching(key))
+			m.buffers.after.loadEntries(readCompactHistory(m.storage, key))
 			m.insertListRows(key, m.buffers.after.partyTerms, nil)
 		}
 	}
@@ -61,7 +95,7 @@ type backfillProposer struct {
 
 func (b *backfillProposer) proposeNext(l *leadership) {
 	m := l.machine
-	if m.header.IsBackfillComplete || b.isProposed || !m.isVersionActive(clusterversion.ExtendedRules) || m.options.lacksSpace() || !l.isDue(b.nextTime) {
+	if !m.needsBackfill() || b.isProposed || !m.isVersionActive(clusterversion.ExtendedRules) || m.options.lacksSpace() || !l.isDue(b.nextTime) {
 		return
 	}
 	b.isProposed = true

@@ -15,11 +15,11 @@ func TestUnverifiedRequestNeverSeals(t *testing.T) {
 		step = newLifecycleAppend(0, stepIndex)
 		step.MustNotSeal = stepIndex > 0
 		p.applyCommand(&Command{TimeUnixMicro: 1, Appends: []*Append{step}})
-		require.True(t, p.machine.isOpenEnvelope(step.EnvelopeKey))
+		require.True(t, isOpenEnvelope(p, step.EnvelopeKey))
 	}
 	step.MustNotSeal = false
 	p.applyCommand(&Command{TimeUnixMicro: 1, Appends: []*Append{step}})
-	require.False(t, p.machine.isOpenEnvelope(step.EnvelopeKey))
+	require.False(t, isOpenEnvelope(p, step.EnvelopeKey))
 }
 
 func TestDifferenceIsOwedOnceAtATime(t *testing.T) {

@@ -76,7 +76,7 @@ const maxRetainedValueSize = 16 << 10
 // releaseMemory runs after each command.
 func (b *writeBuffers) releaseMemory() {
 	b.built.Step, b.forkRows, b.custodyRows = nil, nil, nil
-	b.entry.EnvelopeKey = nil
+	b.entry.EnvelopeKey, b.entry.Step, b.decoded = nil, nil, decodedStep{}
 	if cap(b.value) > maxRetainedValueSize {
 		b.value = nil
 	}

@@ -114,7 +114,7 @@ func (m *machine) ingestStep(entry *Entry) error {
 		return nil
 	}
 	if err == nil && target.purge != nil {
-		m.completePurge(m.histories.getHistory(key))
+		m.completePurge(target)
 	}
 	return err
 }
@@ -136,7 +136,7 @@ func (m *machine) voidSteps(takeover *crosssite.Marker) {
 		if entry.Step == nil && entry.IsBacklog {
 			m.repeatSkippedEntry(entry, position+1+uint64(index))
 		} else if entry.Step != nil && (!entry.IsWithdrawable || m.header.Protocol.KeptPosition == 0) {
-			if target := m.histories.getHistory(ids.EnvelopeKey(entry.EnvelopeKey)); !m.header.Protocol.ExemptsEnvelope(takeover, target.getBirth()) {
+			if target := m.histories.getCompactHistory(ids.EnvelopeKey(entry.EnvelopeKey)); !m.header.Protocol.ExemptsEnvelope(takeover, target.getBirth()) {
 				m.retainVoidedStep(entry, position+1+uint64(index), takeover.Doubt)
 				m.voidStep(target, mustDecode[StoredStep](entry.Step).Position)
 			}
@@ -153,7 +153,7 @@ func (m *machine) voidStep(target *history, position uint64) {
 	if index >= 0 && !target.isPurged {
 		if m.header.Protocol.IsGranted(position) && m.isVersionActive(clusterversion.Recovery) {
 			// The witness has forgotten the grant that made the steps final.
-			m.keepBranch(target, getEncodedSteps(target.steps[index:])...)
+			m.keepBranch(target, target.loadEncodedSteps(m.storage, index)...)
 		} else if index == 0 && !target.steps[0].location.IsBacklog {
 			// A restored create is a backlog entry. It may have been acknowledged, so the merge must append it again.
 			m.recordVoidedCreate(target.key, target.steps[0].encoded)

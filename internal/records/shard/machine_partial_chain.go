@@ -50,7 +50,7 @@ func (m *machine) truncateAwaitedVersion(target *history, version uint32) {
 	if version == 0 {
 		m.setAwaitedVersion(target.key, 0)
 	} else if version < target.getVersion() && target.steps[version].location.IsRestored {
-		m.updateAwaitedVersion(target.key, mustDecode[StoredStep](target.steps[version-1].encoded))
+		m.updateAwaitedVersion(target.key, mustDecode[StoredStep](target.loadCompleteStep(m.storage, int(version-1)).encoded))
 	}
 }
 

@@ -23,7 +23,7 @@ func (m *machine) checkAction(target *history, request *envelope.Request) *probl
 	if rejection := target.state.CheckReplacedFiles(request, m.header.Limits, target.iterateFiles); rejection != nil || !m.keepsPartyName(request) {
 		return rejection
 	}
-	if size := len(target.findPartyName(request.PartyId)); size > maxKeptNameSize {
+	if size := len(target.findPartyName(m.storage, request.PartyId)); size > maxKeptNameSize {
 		return problem.Errorf(problem.TooLarge, "name is required, because the present name of party_id %q has %d bytes; the limit for keeping it is %d",
 			request.PartyId, size, maxKeptNameSize)
 	}
@@ -36,15 +36,15 @@ func (m *machine) completeRequest(target *history, request *envelope.Request) *e
 		return request
 	}
 	completed := cloneMessage(request)
-	completed.Name = target.findPartyName(request.PartyId)
+	completed.Name = target.findPartyName(m.storage, request.PartyId)
 	return completed
 }
 
 // findPartyName decodes only the step that last named the party.
-func (h *history) findPartyName(partyID string) string {
-	for _, step := range slices.Backward(h.steps) {
+func (h *history) findPartyName(storage Reader, partyID string) string {
+	for index, step := range slices.Backward(h.steps) {
 		if step.stepDetails != nil && step.reassignedPartyID != nil && *step.reassignedPartyID == partyID {
-			return step.decodeRequest().Name
+			return h.loadCompleteStep(storage, index).decodeRequest().Name
 		}
 	}
 	return h.steps[0].decodeRequest().Parties[h.state.FindParty(partyID)].Name

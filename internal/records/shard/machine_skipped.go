@@ -22,7 +22,7 @@ func makeRepeatedStepKey(key ids.EnvelopeKey, version uint32) []byte {
 func (m *machine) skipsEntry(entry *Entry) bool {
 	protocol := m.header.Protocol
 	if entry.Step != nil && protocol.MergesSkippedSteps() {
-		return !protocol.IsExemptAtPeer(m.histories.getHistory(ids.EnvelopeKey(entry.EnvelopeKey)).getBirth())
+		return !protocol.IsExemptAtPeer(m.histories.getCompactHistory(ids.EnvelopeKey(entry.EnvelopeKey)).getBirth())
 	}
 	return protocol.SkipsEntry(entry.Marker)
 }

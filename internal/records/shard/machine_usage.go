@@ -10,10 +10,26 @@ import (
 	"serafin.example/store/internal/domain/custody"
 )
 
-// This file maintains each tenant's envelope count and file ranks. They cover the chains of all envelopes that are not purged.
+// This file maintains each tenant's totals and file ranks. They cover the chains of all envelopes that are not purged.
 
 // maxCachedCounts bounds machine.envelopeCounts between commands.
 const maxCachedCounts = 1024
+
+// stepOverheadBytes is what a step counts in addition to its request, for its hashes and its rows in the indexes.
+const stepOverheadBytes = 256
+
+// tenantTotals is the value of a row with prefixEnvelopeCount: one varint each, without the second if that is 0.
+type tenantTotals struct{ envelopeCount, recordBytes int64 }
+
+func decodeTotals(value []byte) tenantTotals {
+	count, length := binary.Varint(value)
+	return tenantTotals{count, decodeCount(value[max(length, 0):])}
+}
+
+// getRecordBytes is equal at both sites, unlike the stored size.
+func (h *history) getRecordBytes() int64 {
+	return int64(h.state.GetRequestBytes()) + int64(h.state.GetVersion())*stepOverheadBytes
+}
 
 func makeEnvelopeCountKey(tenant ids.Tenant) []byte {
 	return append([]byte{prefixEnvelopeCount}, tenant[:]...)
@@ -49,6 +65,7 @@ func (m *machine) addUsage(key ids.EnvelopeKey, stored *StoredStep) {
 	if stored.Step.Version == 1 {
 		m.changeEnvelopeCount(key, 1)
 	}
+	m.changeRecordBytes(key, int64(stored.Step.Request.SizeVT())+stepOverheadBytes)
 	for _, file := range stored.Step.Request.GetFiles() {
 		if file.Size > 0 {
 			m.batch.Set(m.makeFileRankKey(key, file.Sha256, file.Size), m.buffers.encodeCount(file.Size))
@@ -64,23 +81,36 @@ func (m *machine) removeFileUsage(key ids.EnvelopeKey, file ids.FileInfo) {
 
 // changeEnvelopeCount ignores an envelope that the backfill has yet to count.
 func (m *machine) changeEnvelopeCount(key ids.EnvelopeKey, difference int64) {
-	if !m.isBackfilled(key) {
-		return
+	if m.isBackfilled(key) {
+		m.addTotals(key.GetTenant(), tenantTotals{envelopeCount: difference})
 	}
-	tenant := key.GetTenant()
+}
+
+// changeRecordBytes ignores an envelope that the second pass of the backfill has yet to count.
+func (m *machine) changeRecordBytes(key ids.EnvelopeKey, difference int64) {
+	if difference != 0 && m.isRecordCounted(key) {
+		m.addTotals(key.GetTenant(), tenantTotals{recordBytes: difference})
+	}
+}
+
+func (m *machine) addTotals(tenant ids.Tenant, added tenantTotals) {
 	countKey := makeEnvelopeCountKey(tenant)
-	count, isCached := m.envelopeCounts[tenant]
+	totals, isCached := m.envelopeCounts[tenant]
 	if !isCached {
-		count = decodeCount(m.storage.Get(countKey))
+		totals = decodeTotals(m.storage.Get(countKey))
 	}
 	if m.envelopeCounts == nil {
-		m.envelopeCounts = map[ids.Tenant]int64{}
+		m.envelopeCounts = map[ids.Tenant]tenantTotals{}
 	}
-	count += difference
-	if m.envelopeCounts[tenant] = count; count == 0 {
+	totals = tenantTotals{totals.envelopeCount + added.envelopeCount, totals.recordBytes + added.recordBytes}
+	switch m.envelopeCounts[tenant] = totals; {
+	case totals == tenantTotals{}:
 		m.batch.Delete(countKey)
-	} else {
-		m.batch.Set(countKey, m.buffers.encodeCount(count))
+	case totals.recordBytes == 0:
+		m.batch.Set(countKey, m.buffers.encodeCount(totals.envelopeCount))
+	default:
+		m.buffers.value = binary.AppendVarint(m.buffers.encodeCount(totals.envelopeCount), totals.recordBytes)
+		m.batch.Set(countKey, m.buffers.value)
 	}
 }
 

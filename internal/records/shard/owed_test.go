@@ -35,9 +35,9 @@ func TestEnvelopeIsOpenUntilItsLastStep(t *testing.T) {
 	for stepIndex := range lifecycleLength {
 		step := newLifecycleAppend(0, stepIndex)
 		p.applyCommand(&Command{TimeUnixMicro: 1, Appends: []*Append{step}})
-		require.Equal(t, stepIndex < lifecycleLength-1, p.machine.isOpenEnvelope(step.EnvelopeKey), "step index %d", stepIndex)
+		require.Equal(t, stepIndex < lifecycleLength-1, isOpenEnvelope(p, step.EnvelopeKey), "step index %d", stepIndex)
 	}
-	require.False(t, p.machine.isOpenEnvelope(nil), "an upload belongs to no envelope")
+	require.False(t, isOpenEnvelope(p, nil), "an upload belongs to no envelope")
 }
 
 func TestAbsenceAtPeerSettlesOnlyADifference(t *testing.T) {

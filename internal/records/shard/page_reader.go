@@ -27,7 +27,7 @@ func (r *pageReader) getCompactHistory(key ids.EnvelopeKey) *history {
 	}
 	if found = r.histories.findCached(key); found == nil {
 		found = r.histories.loadForPage(key)
-		r.loadedSize += found.size
+		r.loadedSize += max(found.size, found.encodedSize)
 	} else if found.exists() {
 		r.loadedSize += found.steps[0].estimateSize() + len(found.steps)
 	}

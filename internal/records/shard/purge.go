@@ -20,7 +20,7 @@ func (m *machine) canAppendPurge(target *history) bool {
 
 // appendPurge deletes nothing yet, since a takeover may still void the purge.
 func (m *machine) appendPurge(key ids.EnvelopeKey, timeUnixMicro int64) (isAppended bool) {
-	target := m.histories.getHistory(key)
+	target := m.histories.getCompactHistory(key)
 	if !m.canAppendPurge(target) || m.isRetained(target) {
 		return false
 	}
@@ -66,7 +66,7 @@ func (m *machine) completeConfirmedPurges() {
 	for _, key := range keys {
 		m.batch.Delete(key)
 		m.header.PendingPurgeCount--
-		target := m.histories.getHistory(ids.EnvelopeKey(key[len(key)-ids.EnvelopeKeyLength:]))
+		target := m.histories.getCompactHistory(ids.EnvelopeKey(key[len(key)-ids.EnvelopeKeyLength:]))
 		if target.purge != nil && (target.purge.Site != m.options.Site || target.purge.Position <= protocol.ConfirmedPosition) {
 			m.completePurge(target)
 		}
@@ -102,7 +102,7 @@ func (m *machine) writeTombstone(target *history, tombstone *StoredStep) {
 }
 
 func (e *operationEvaluator) evaluatePurge(o *operation) {
-	target := e.machine.histories.getHistory(o.key)
+	target := e.machine.histories.getCompactHistory(o.key)
 	if !target.isPurgeOrdered() {
 		o.recordVoidedStep()
 	}

@@ -28,6 +28,9 @@ func NewReplica(options Options, environment Environment) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.CompactHistories != nil {
+		loaded.histories.compact = options.CompactHistories.newView()
+	}
 	return &Replica{environment: environment, machine: loaded}, nil
 }
 
@@ -85,6 +88,7 @@ func (r *Replica) endHalt() {
 func (r *Replica) stopRoles() {
 	if r.leader != nil {
 		r.leader.stopLeading()
+		r.leader.expiryScanner.leaveWindow()
 	}
 	if r.seeder != nil {
 		r.seeder.abandonAttempt()
@@ -114,6 +118,7 @@ func (r *Replica) updateRoles() {
 func (r *Replica) Flush() {
 	if r.leader == nil {
 		r.flushSeedSnapshot()
+		r.machine.histories.evictActiveEntries()
 	}
 	if r.proposer == nil {
 		return

@@ -30,7 +30,7 @@ func (e *operationEvaluator) evaluateTenantQuery(o *operation) {
 		return
 	}
 	m, query := e.machine, o.TenantQuery
-	page := &TenantPage{IsUsagePartial: !m.header.IsBackfillComplete}
+	page := &TenantPage{IsUsagePartial: m.needsBackfill()}
 	var tenants []ids.Tenant
 	if query.IsPage {
 		tenants, page.HasMore = m.listTenants(query.Tenant)
@@ -69,7 +69,8 @@ func (m *machine) listTenants(afterTenant []byte) (tenants []ids.Tenant, hasMore
 }
 
 func (m *machine) readUsage(tenant ids.Tenant, sampleSize int) *custody.Usage {
-	usage := &custody.Usage{Tenant: tenant[:], EnvelopeCount: decodeCount(m.storage.Get(makeEnvelopeCountKey(tenant)))}
+	totals := decodeTotals(m.storage.Get(makeEnvelopeCountKey(tenant)))
+	usage := &custody.Usage{Tenant: tenant[:], EnvelopeCount: totals.envelopeCount, RecordBytes: totals.recordBytes}
 	nextRank, end := uint64(0), appendFileRankPrefix(nil, tenant, math.MaxUint64)
 	for needsSeek := true; needsSeek; {
 		skippedCount := 0

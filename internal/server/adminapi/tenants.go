@@ -32,6 +32,7 @@ type tenantDocument struct {
 	ID                 string   `json:"tenant_id"`
 	EnvelopeCount      int64    `json:"envelope_count"`
 	FileBytes          int64    `json:"file_bytes"`
+	RecordBytes        int64    `json:"record_bytes"`
 	RetainSeconds      int64    `json:"retain_seconds"`
 	Holds              []string `json:"holds"`
 	QuotaBytes         int64    `json:"quota_bytes"`
@@ -60,7 +61,7 @@ type tenantUpdateDocument struct {
 func newTenantDocument(tenant tenants.Tenant, name string) tenantDocument {
 	id, policy := hex.EncodeToString(tenant.ID[:]), tenant.Policy
 	return tenantDocument{
-		Name: cmp.Or(name, policy.GetTenantName(), id), ID: id, EnvelopeCount: tenant.Usage.EnvelopeCount, FileBytes: tenant.Usage.FileBytes,
+		Name: cmp.Or(name, policy.GetTenantName(), id), ID: id, EnvelopeCount: tenant.Usage.EnvelopeCount, FileBytes: tenant.Usage.FileBytes, RecordBytes: tenant.Usage.RecordBytes,
 		RetainSeconds: int64(policy.GetRetention() / time.Second), Holds: policy.ListHolds(), QuotaBytes: policy.GetQuotaBytes(), Revision: policy.GetRevision(),
 		IsEstimate: tenant.Usage.StandardError > 0, IsUsageIncomplete: tenant.IsUsageIncomplete, IsPolicyIncomplete: tenant.IsPolicyIncomplete,
 	}

@@ -58,7 +58,7 @@ func (r progressReaderAt) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // verifyBundle reads the whole bundle. It returns nil and no error if that is missing or damaged.
 func (s *session) verifyBundle(ctx context.Context, key ids.EnvelopeKey, name bundle.Name) (*bundle.Manifest, error) {
-	return s.readBundle(ctx, key, name, func(body io.Reader) (*bundle.Manifest, error) { return bundle.Verify(body, name, nil) })
+	return s.readBundle(ctx, key, name, func(body io.Reader) (*bundle.Manifest, error) { return bundle.VerifyWithoutRecord(body, name) })
 }
 
 func (s *session) readBundle(ctx context.Context, key ids.EnvelopeKey, name bundle.Name, read func(io.Reader) (*bundle.Manifest, error)) (manifest *bundle.Manifest, err error) {
@@ -91,7 +91,7 @@ func (s *session) findBundles(ctx context.Context, source *shard.ArchiveEnvelope
 		}
 		if each.isIntact = manifest != nil; !each.isIntact {
 			verifyErr := err
-			manifest, err = s.readBundle(ctx, source.Key, each.Name, bundle.ReadManifest)
+			manifest, err = s.readBundle(ctx, source.Key, each.Name, bundle.ReadManifestWithoutRecord)
 			if cause := cmp.Or(verifyErr, err); cause != nil {
 				if each.isUnreadable, err = true, cmp.Or(context.Cause(ctx), s.checkIdentity(ctx)); err == nil {
 					slog.Warn("the store cannot read a bundle", "key", s.archive.GetBundleKey(source.Key, each.Name.String()), "error", cause)
@@ -177,13 +177,18 @@ func (s *session) adoptBundle(source *shard.ArchiveEnvelope, found []foundBundle
 // writeBundle returns nil and no error if the envelope has no files, or must not get its first bundle yet.
 func (s *session) writeBundle(ctx context.Context, key ids.EnvelopeKey, found []foundBundle, mayOmitLostFiles bool) (*shard.Locator, error) {
 	var source *shard.ArchiveEnvelope
-	if err := s.readShard(ctx, func(rows shard.Reader) { source = shard.ReadArchiveEnvelope(rows, key) }); err != nil || len(source.Files) == 0 {
+	var record []byte
+	err := s.readShard(ctx, func(rows shard.Reader) {
+		source = shard.ReadArchiveEnvelope(rows, key)
+		record = source.EncodeBundleRecord(rows)
+	})
+	if err != nil || len(source.Files) == 0 {
 		return nil, err
 	}
 	if source.IsCreateTentative && source.Locator == nil && len(found) == 0 {
 		return nil, nil
 	}
-	built, err := s.buildBundle(ctx, source, found, mayOmitLostFiles)
+	built, err := s.buildBundle(ctx, source, record, found, mayOmitLostFiles)
 	if err != nil {
 		return nil, err
 	}
@@ -200,11 +205,7 @@ func (s *session) writeBundle(ctx context.Context, key ids.EnvelopeKey, found []
 }
 
 // buildBundle never omits a required file.
-func (s *session) buildBundle(ctx context.Context, source *shard.ArchiveEnvelope, found []foundBundle, mayOmitLostFiles bool) (*bundle.Bundle, error) {
-	record, err := (&shard.BundleRecord{Steps: source.Steps}).MarshalVT()
-	if err != nil {
-		return nil, err
-	}
+func (s *session) buildBundle(ctx context.Context, source *shard.ArchiveEnvelope, record []byte, found []foundBundle, mayOmitLostFiles bool) (*bundle.Bundle, error) {
 	required, tenant := listRequiredFiles(source, found), source.Key.GetTenant()
 	input := bundle.Source{
 		Header:         bundle.Header{EnvelopeKey: source.Key, Version: source.Version, StepHash: source.StepHash, Record: record},

@@ -21,11 +21,14 @@ import (
 // bundleByteCost is the number of pulled bytes as which the throttle counts an archived byte, which is read, hashed three times and sent.
 const bundleByteCost = 4
 
+// recordCopyCount is the number of copies of its steps that a bundle holds: the record, and the encoded manifest.
+const recordCopyCount = 2
+
 // locateFunc returns the envelope's new locator, or nil if it keeps the one that it has.
 type locateFunc func(*session, context.Context, *shard.ArchiveEnvelope) (*shard.Locator, error)
 
 type locateResult struct {
-	// source has the new locator, and no steps.
+	// source has the new locator.
 	source *shard.ArchiveEnvelope
 	err    error
 }
@@ -76,7 +79,6 @@ func (s *session) readEnvelopes(ctx context.Context, keys []ids.EnvelopeKey) (re
 	err = s.readShard(ctx, func(rows shard.Reader) {
 		for _, key := range keys {
 			result := &locateResult{source: shard.ReadArchiveEnvelope(rows, key)}
-			result.source.Steps = nil
 			if results[key] = result; s.needsBundle(result.source) {
 				pending = append(pending, result)
 			}
@@ -90,7 +92,12 @@ func (s *session) runLocateFunc(ctx context.Context, pending []*locateResult, lo
 		return nil, err
 	}
 	locators := make([]*shard.Locator, len(pending))
-	admit := func(index int) error { return s.waitForThrottle(ctx, pending[index].source) }
+	admit := func(index int) (release func(), err error) {
+		if err := s.waitForThrottle(ctx, pending[index].source); err != nil {
+			return nil, err
+		}
+		return s.recordMemory.WaitForAmount(ctx, recordCopyCount*int64(pending[index].source.StepsSize))
+	}
 	failures := s.runAdmitted(ctx, len(pending), admit, func(ctx context.Context, index int) (err error) {
 		locators[index], err = locate(s, ctx, pending[index].source)
 		return err
@@ -124,17 +131,19 @@ func (s *session) waitForThrottle(ctx context.Context, source *shard.ArchiveEnve
 
 // runForEach calls work concurrently for each index below count, with a context that ends after stallTimeout without progress.
 func (s *session) runForEach(ctx context.Context, count int, work func(ctx context.Context, index int) error) []error {
-	return s.runAdmitted(ctx, count, func(int) error { return nil }, work)
+	return s.runAdmitted(ctx, count, func(int) (func(), error) { return func() {}, nil }, work)
 }
 
 // runAdmitted is runForEach with a wait before each call, which does not count toward stallTimeout.
-func (s *session) runAdmitted(ctx context.Context, count int, admit func(index int) error, work func(ctx context.Context, index int) error) []error {
+func (s *session) runAdmitted(ctx context.Context, count int, admit func(index int) (release func(), err error), work func(ctx context.Context, index int) error) []error {
 	failures := make([]error, count)
 	var group errgroup.Group
 	group.SetLimit(batchConcurrency)
 	for index := range count {
 		group.Go(func() error {
-			if failures[index] = admit(index); failures[index] == nil {
+			release, err := admit(index)
+			if failures[index] = err; err == nil {
+				defer release()
 				failures[index] = s.runInSlot(ctx, func(ctx context.Context) error { return work(ctx, index) })
 			}
 			return nil

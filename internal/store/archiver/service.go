@@ -18,6 +18,7 @@ import (
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/files/pack"
+	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
@@ -33,7 +34,7 @@ const (
 	// batchSize is the number of envelopes whose changes share a command. batchConcurrency of them run at once.
 	batchSize        = 64
 	batchConcurrency = 8
-	// maxOpenEnvelopes bounds a node's requests to the archive, and the memory of its bundles.
+	// maxOpenEnvelopes bounds a node's requests to the archive, and the memory for the files of its bundles.
 	maxOpenEnvelopes = 32
 )
 
@@ -48,6 +49,7 @@ type Options struct {
 	Files          *blob.Service
 	Packs          *pack.Store
 	Budget         *pacing.BackgroundBudget
+	Memory         *admission.Budget
 	SpoolDirectory string
 	// GetTime returns the cluster's agreed time.
 	GetTime     func() time.Time
@@ -86,6 +88,8 @@ type Service struct {
 	failures failureTable
 	// batchTurn and scrubTurn let one shard work at a time. envelopeSlots has maxOpenEnvelopes slots.
 	batchTurn, scrubTurn, envelopeSlots *semaphore.Weighted
+	// recordMemory bounds the steps of the bundles that are being written.
+	recordMemory *admission.BackgroundShare
 	// checkedStore is the latest store whose identity was checked, or nil.
 	checkedStore atomic.Pointer[sitearchive.Attachment]
 	// locatorLocks, by shard, keep the archiving and the drain from copying one envelope twice.
@@ -112,7 +116,8 @@ type session struct {
 func New(options Options) *Service {
 	s := &Service{
 		options: options, batchTurn: semaphore.NewWeighted(1), scrubTurn: semaphore.NewWeighted(1), envelopeSlots: semaphore.NewWeighted(maxOpenEnvelopes),
-		suspects: make(chan ids.EnvelopeKey, maxSuspectCount), isRunning: map[taskKey]bool{}, adoptions: map[ids.Shard]*adoption{}, isSuspect: map[ids.EnvelopeKey]bool{},
+		recordMemory: options.Memory.NewBackgroundShare(),
+		suspects:     make(chan ids.EnvelopeKey, maxSuspectCount), isRunning: map[taskKey]bool{}, adoptions: map[ids.Shard]*adoption{}, isSuspect: map[ids.EnvelopeKey]bool{},
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	for range options.ShardCount {

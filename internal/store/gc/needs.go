@@ -149,7 +149,7 @@ func (s *Service) readBundle(ctx context.Context, archive *sitearchive.Archive, 
 			return nil, err
 		}
 		defer content.Close()
-		return bundle.Verify(content, name, nil)
+		return bundle.VerifyWithoutRecord(content, name)
 	})
 	if errors.Is(err, bundle.ErrDamaged) || errors.Is(err, objectstore.ErrNotFound) {
 		s.options.ReportBundleDamage(key)

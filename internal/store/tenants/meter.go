@@ -117,10 +117,10 @@ func (s *Service) measureFileBytes(ctx context.Context, id ids.Tenant) (custody.
 		return status, err
 	}
 	tenant, err := s.sampleTenant(ctx, id, smallSampleSize)
-	if usage := tenant.Usage; math.Abs(float64(usage.FileBytes-status.QuotaBytes)) < decisiveErrorCount*usage.StandardError*float64(status.QuotaBytes) {
+	if usage := tenant.Usage; math.Abs(float64(usage.FileBytes+usage.RecordBytes-status.QuotaBytes)) < decisiveErrorCount*usage.StandardError*float64(status.QuotaBytes) {
 		tenant, err = s.GetTenant(ctx, id)
 	}
-	status.FileBytes = tenant.Usage.FileBytes
+	status.FileBytes, status.RecordBytes = tenant.Usage.FileBytes, tenant.Usage.RecordBytes
 	return status, err
 }
 
