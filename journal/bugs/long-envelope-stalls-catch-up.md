@@ -9,9 +9,11 @@
 **Fix.** `readLastStep` scans up to 8 rows or 32 KiB, and then bisects by version. A page of owed records ends once it has read 512 KiB of steps, and the search for bases after 256 KiB per envelope and 4 MiB per batch.
 A purge, a takeover's removal of steps and a declaration had the same mistake, and now work on the compact history of [GT4](long-names-exceed-the-cache.md).
 
-**Test.** `TestStatusOfAnOwedEnvelopeIsReadWithoutItsHistory`, `TestPageOfOwedRecordsReadsABoundedSizeOfSteps`, `TestPurgeOfACompactHistoryReadsNoStep`. With the tester's script the sites are in sync after 8.4 s, and the other tenant's longest request takes 0.04 s.
+Loading a history that no cache had, as after a restart, also read every step. From cluster version 6, an action over 8 KiB or after version 16 has an *outline*: a small row with what a compact history keeps of it.
+A load reads 256 KiB of steps, the outlines and the last step. A seeding and the backfill derive the outlines, and a load reads the steps wherever one is missing or does not fit the hash chain.
 
-**Cost.** A file whose base lies behind the first 256 KiB of its envelope's steps crosses whole in a catch-up.
+**Test.** `TestLongEnvelopeIsLoadedWithoutItsSteps`, `TestOutlinesOfDeletedStepsAreIgnored`, `TestStatusOfAnOwedEnvelopeIsReadWithoutItsHistory`, `TestPageOfOwedRecordsReadsABoundedSizeOfSteps`, `TestPurgeOfACompactHistoryReadsNoStep`. With the tester's script the sites are in sync after 8.4 s, and the other tenant's longest request takes 0.04 s.
 
-**What remains.** The first use of an envelope that is in no cache, as after a restart, still scans its steps once on the event loop, though it no longer holds them. A merge or a conflict holds one whole history.
-Avoiding that scan needs a stored summary of each long history.
+**Cost.** A file whose base lies behind the first 256 KiB of its envelope's steps crosses whole in a catch-up. An outline takes about 200 bytes.
+
+**What remains.** The event loop still reads one whole history for a merge, a conflict or the removal of its last steps in a takeover, and once in the backfill after the upgrade.

@@ -46,7 +46,7 @@ func TestQuotaRefusesOnlyNewEnvelopes(t *testing.T) {
 			})
 		}
 		require.NoError(t, sendBulk("first"))
-		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(7000))})
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(7000 + getTenant(t, s, "a").RecordBytes)})
 		create := s.NewCreate(history.NewFile(3000))
 		id := s.WaitForSuccess("a", create).EnvelopeID
 		requireUsage(t, s, 501, 8000)

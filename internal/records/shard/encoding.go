@@ -21,7 +21,7 @@ const (
 	prefixCustody = 'H'
 	// prefixCustodyChange, a site and one of CustodyRow.Positions map to the subject.
 	prefixCustodyChange = 'I'
-	// prefixEnvelopeCount and a tenant map to the number of its envelopes that are not purged, unless that is 0.
+	// prefixEnvelopeCount and a tenant map to the tenantTotals of its envelopes that are not purged, unless it has none.
 	prefixEnvelopeCount = 'U'
 	// prefixFileRank, a tenant, a file's rank and the rest of an envelope key map to the file's size while the chain lists it.
 	prefixFileRank = 'V'
@@ -72,6 +72,8 @@ const (
 	prefixExpress = 'x'
 	// prefixExpressEnvelope and an envelope key exist from its first express copy until the mirror passes one.
 	prefixExpressEnvelope = 'y'
+	// prefixOutline, an envelope key and a version map to the outline of that step. A seeded group derives them itself.
+	prefixOutline = 'O'
 	// prefixPurgeTime and a Unix time in seconds exist if this site applied a purge in that second.
 	prefixPurgeTime = 'P'
 	// prefixLocator and an envelope key map to a Locator.

@@ -50,19 +50,6 @@ func (s *historyStep) stripDetails() *stepDetails {
 	return &stripped
 }
 
-// readCompactHistory is readHistory, but holds only about maxActiveHistorySize of complete steps.
-func readCompactHistory(storage Reader, key ids.EnvelopeKey) *history {
-	loaded, buffer := &history{key: key, size: historyOverhead}, &decodedStep{}
-	for encoded := range scanStepRows(storage, key) {
-		loaded.mustAppendEncoded(encoded, buffer)
-		if count := len(loaded.steps); count > 2 && loaded.encodedSize > maxActiveHistorySize {
-			loaded.stripSteps(count-2, count-1)
-		}
-	}
-	loaded.steps = slices.Clip(loaded.steps)
-	return loaded
-}
-
 // truncateCompactSteps is truncateSteps for any history. It holds one page of the steps that it reads from storage at a time.
 func (h *history) truncateCompactSteps(storage Reader, version uint32) {
 	source, buffer := *h, &decodedStep{}

@@ -2,11 +2,13 @@ package shard
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
 )
@@ -150,4 +152,58 @@ func TestBundleRecordHasTheEncodingOfItsMessage(t *testing.T) {
 	p, key := newKeyedMachine(t, newSealKey("key")), getLongEnvelopeKey(0)
 	applyLargeSteps(p, 0, 15)
 	require.Equal(t, mustEncode(&BundleRecord{Steps: getEncodedSteps(readHistory(p, key).steps)}), ReadArchiveEnvelope(p, key).EncodeBundleRecord(p))
+}
+
+// requireCheapLoad compares the compact history of key with the complete one.
+func requireCheapLoad(t *testing.T, p *pebbleMachine, key ids.EnvelopeKey, maxByteCount int) {
+	t.Helper()
+	storage := &meteredReader{Reader: p}
+	expected, actual := readHistory(p, key), readCompactHistory(storage, key)
+	require.Less(t, storage.byteCount, maxByteCount)
+	require.Equal(t, expected.newCompactCopy(), actual.newCompactCopy())
+}
+
+func countOutlines(p *pebbleMachine) (count int) {
+	start, end := getPrefixRange(prefixOutline)
+	p.Scan(start, end, func(_, _ []byte) bool {
+		count++
+		return true
+	})
+	return count
+}
+
+func TestLongEnvelopeIsLoadedWithoutItsSteps(t *testing.T) {
+	const stepCount, maxByteCount = 130, 600_000
+	key := getLongEnvelopeKey(0)
+	for _, version := range []clusterversion.Version{clusterversion.ExtendedRules, clusterversion.CorrectedRules} {
+		p := newKeyedMachine(t, newSealKey("key"))
+		p.machine.header.ClusterVersion = uint32(version)
+		applyLargeSteps(p, 0, stepCount/2)
+		require.Equal(t, version == clusterversion.CorrectedRules, countOutlines(p) > 0)
+		p.applyCommand(&Command{ClusterVersion: uint32(clusterversion.CorrectedRules)})
+		applyLargeSteps(p, 0, stepCount)
+		requireCheapLoad(t, p, key, stepCount*60_000)
+		for p.machine.needsBackfill() {
+			p.applyCommand(&Command{AdvancesBackfill: true})
+		}
+		requireCheapLoad(t, p, key, maxByteCount)
+
+		for _, version := range []uint32{75, 0} {
+			p.batch = p.db.NewBatch()
+			p.machine.batch = p
+			p.machine.removeSteps(p.machine.histories.getCompactHistory(key), version)
+			require.NoError(t, p.batch.Commit(nil))
+			if require.Equal(t, max(int(version)-1, 0), countOutlines(p)); version > 0 {
+				requireCheapLoad(t, p, key, maxByteCount)
+			}
+		}
+	}
+}
+
+func TestOutlinesOfDeletedStepsAreIgnored(t *testing.T) {
+	p, key := newKeyedMachine(t, newSealKey("key")), getLongEnvelopeKey(0)
+	p.machine.header.ClusterVersion = uint32(clusterversion.CorrectedRules)
+	applyLargeSteps(p, 0, 30)
+	require.NoError(t, p.db.DeleteRange(makeStepKey(key, 20), makeStepKey(key, 31), nil))
+	requireCheapLoad(t, p, key, math.MaxInt)
 }

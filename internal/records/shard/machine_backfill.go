@@ -1,7 +1,7 @@
 package shard
 
 // The backfill derives the rows of cluster version 5 from stored steps: the usage and the list rows of party terms.
-// From cluster version 6 a second pass counts the bytes of records. It uses Header.BackfillCursor once IsBackfillComplete is set.
+// From cluster version 6 a second pass counts the bytes of records, and writes outlines. It uses Header.BackfillCursor once IsBackfillComplete is set.
 
 import (
 	"bytes"
@@ -56,6 +56,7 @@ func (m *machine) backfillRecordBytes() {
 		source := readCompactHistory(m.storage, key)
 		m.header.BackfillCursor = makeStepKey(key, math.MaxUint32)
 		m.changeRecordBytes(key, source.getRecordBytes())
+		m.backfillOutlines(source)
 		rowCount, size = rowCount+len(source.steps), size+source.encodedSize
 	}
 }
