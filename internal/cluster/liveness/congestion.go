@@ -32,9 +32,11 @@ type congestion struct {
 	baseRoundTripTicks, baseTick int
 	// missingPromptReplyCount is positive from a late reply until minPromptReplyCount prompt ones have followed.
 	missingPromptReplyCount int
+	jitter                  jitterDetector
 }
 
 func (c *congestion) recordRoundTrip(delayTicks, tickCount int) {
+	c.jitter.recordRoundTrip(delayTicks, tickCount)
 	if delayTicks <= c.baseRoundTripTicks || tickCount-c.baseTick >= baseRoundTripLifetimeTicks {
 		c.baseRoundTripTicks, c.baseTick = min(delayTicks, c.baseRoundTripTicks+1), tickCount
 	}
@@ -74,10 +76,14 @@ func (p *prober) recordTraffic(traffic transport.PeerTraffic) {
 func (p *prober) isSilenceFromCongestion(t *target, windowTicks int) bool {
 	replyAgeTicks, requestAgeTicks := p.tickCount-p.congestion.lastReplyTick, p.tickCount-p.congestion.lastRequestTick
 	switch {
-	case t.mtu.hasFailed || t.awaitedTicks >= maxCongestedSilenceTicks || replyAgeTicks >= maxReplyGapTicks:
+	case t.mtu.hasFailed:
 		return false
 	case slices.ContainsFunc(p.targets, func(other *target) bool { return other.hasRefused }):
 		return false // The traffic may come from a node that has lost most of its site.
+	case p.isHeardByWitness && p.congestion.jitter.isPersistent() && replyAgeTicks < maxCongestedSilenceTicks:
+		return true
+	case t.awaitedTicks >= maxCongestedSilenceTicks || replyAgeTicks >= maxReplyGapTicks:
+		return false
 	case p.congestion.missingPromptReplyCount > 0:
 		return min(replyAgeTicks, requestAgeTicks) < windowTicks
 	default:

@@ -1,0 +1,36 @@
+package liveness
+
+const (
+	// minSpikeTicks is the rise of the round trip, from one reply to the next, that counts as a retransmission or a stall.
+	minSpikeTicks = 6
+	// spikeSpacingTicks lets the replies that the end of one stall releases count as one spike.
+	spikeSpacingTicks = 4
+	// minSpikeCount spikes are persistent jitter, until the round trip has changed by under minQueueTicks for minSteadyTicks.
+	minSpikeCount  = 2
+	minSteadyTicks = 20
+	// maxSteadyGapTicks is the longest time between two replies of a steady link.
+	maxSteadyGapTicks = 10
+)
+
+// jitterDetector recognizes a lossy link, or a starved site, by round trips that keep jumping. Either can be silent for
+// longer than a cut takes to its verdict. A long but constant delay, and a cut that has healed, have at most one spike.
+type jitterDetector struct {
+	lastDelayTicks, spikeCount int
+	// These are values of the prober's tickCount.
+	lastReplyTick, lastSpikeTick, lastChangeTick int
+}
+
+func (d *jitterDetector) recordRoundTrip(delayTicks, tickCount int) {
+	changeTicks, gapTicks := delayTicks-d.lastDelayTicks, tickCount-d.lastReplyTick
+	d.lastDelayTicks, d.lastReplyTick = delayTicks, tickCount
+	if max(changeTicks, -changeTicks) >= minQueueTicks || gapTicks > maxSteadyGapTicks {
+		d.lastChangeTick = tickCount
+	} else if tickCount-d.lastChangeTick >= minSteadyTicks {
+		d.spikeCount = 0
+	}
+	if changeTicks >= minSpikeTicks && (d.spikeCount == 0 || tickCount-d.lastSpikeTick >= spikeSpacingTicks) {
+		d.spikeCount, d.lastSpikeTick = d.spikeCount+1, tickCount
+	}
+}
+
+func (d *jitterDetector) isPersistent() bool { return d.spikeCount >= minSpikeCount }
