@@ -10,12 +10,22 @@
 its replica has forgotten nothing. With one verified voter it resumes without a cold start. The model `replicas` has the rule, and the mutation `restart-proves-old-disk`.
 [Waiting longer](../needless-fork.md#a-cold-start-for-a-slow-voter) only moves the threshold.
 
-**What remains.** After a power loss, and in a site of under five nodes, that proof is missing. The shard has then lost two of its three machines, and checks itself as before.
-`TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer` shows that, and is expected to fail. Trusting the anchor alone was rejected on paper. If its file system was rolled back without a reboot,
-the stalled node can hold the only copy of a commit, and the one running node has not seen it. That would buy availability with safety.
+After a power loss, and in a site of under five nodes, that proof is missing, and the shard checks itself. Trusting the anchor alone was rejected on paper. If its file system was rolled back without a reboot,
+the stalled node can hold the only copy of a commit, and the one running node has not seen it.
 
 **Test.** `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer` also counts the cold starts, because the `single_site` answers depend on timing.
 
-**Why no rule ends the rest.** Node a1 restarts, a2 runs and a3 is silent. In the twin, a1 and a3 had committed an entry that a2 has not seen, a1 was restored to before it with its anchor, and a3 stays away.
-Node a2 and site b have the same messages in both, because a counter takes up to 100 ms to leave a node. If the shard resumes unchecked, the twin drops a committed entry: D6.
-If site b answers 503 for as long as the check lasts, it refuses creates without the other site: A2. What is left is `single_site`, which names the write's real durability, and a longer wait only moves the threshold.
+## The check itself
+
+An earlier argument said that no rule ends the rest: the check is needed, and 503 during it would refuse creates. A model that did not write it checked it. The first half holds.
+The second does not: the promise of creates is for a site that cannot be reached, and this one answers.
+
+**Fix.** While both groups are attached and the peer's reports that it is checking its disks, the shard waits, and requests get 503 at their timeout. It goes on alone as before if the peer's site
+is lost, or if that group is empty, halted or finds a defect. After an outage it does too, because the check can then need an operator. An attached check waits at most 5 s for a silent party, and the wait ends after 10 s in any case.
+
+**Test.** `TestColdStartOfAShardAtARunningSiteGivesNoSingleSiteAnswer` had `single_site` answers in all three cases without the fix. It replaces a process test, which also failed when the restart
+itself left the site without a majority for over 1 s, as an outage does.
+
+**Cost.** Signing pauses for the whole check instead of 1 s. With syncs of 100 ms and a slow or silent witness, the test's longest waits were 2.3 to 5.0 s, of which up to 4 s precede the check.
+
+**Also seen.** If the witness is down too, the restarted voter waits for the silent one or for `site recover`. Its shard has no leader meanwhile, and refuses writes at both sites. That is three faults, and was so before.

@@ -79,29 +79,15 @@ func requireNoForkAfterMissedTakeover(t *testing.T, runAfterKill func(*fixture))
 
 // The paused witness would delay the confirmation of a cold start.
 func TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer(t *testing.T) {
-	restartBesideStalledNode(t, 5, func(f *fixture) []*history.Operation {
-		return f.SendConcurrently("b", 12, func(int) scenario.AttemptFunc { return f.NewCreate(history.NewFile(scenario.SmallFileSize)) })
-	})
-}
-
-func TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer(t *testing.T) {
-	knownbug.AllowFailure(t, "U4", "the restart counts as a cold start")
-	// A create is not repeated, because the cold start can also give 503 until the pauses end.
-	restartBesideStalledNode(t, 3, func(f *fixture) []*history.Operation {
-		return []*history.Operation{f.SendOnce("b", f.NewCreate(history.NewFile(scenario.SmallFileSize)))}
-	})
-}
-
-func restartBesideStalledNode(t *testing.T, nodeCount int, sendCreates func(*fixture) []*history.Operation) {
-	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite = nodeCount })
+	f := startFixture(t, func(options *testcluster.Options) { options.NodesPerSite = 5 })
 	// Node a2 keeps running, because it receives the heartbeats of a1, and so observes its exit.
 	f.InjectFaults("pause witness", "kill a1", "pause a3", "start a1")
 	for deadline := time.Now().Add(witnessSettleTime); time.Now().Before(deadline); {
-		for _, create := range sendCreates(f) {
+		for _, create := range f.SendConcurrently("b", 12, func(int) scenario.AttemptFunc { return f.NewCreate(history.NewFile(scenario.SmallFileSize)) }) {
 			require.Equal(t, client.TwoSite, create.Durability, "the restart counts as a cold start")
 		}
 	}
-	for _, node := range []string{"a1", "a2", "a4", "a5"}[:nodeCount-1] {
+	for _, node := range []string{"a1", "a2", "a4", "a5"} {
 		log, err := os.ReadFile(filepath.Join(f.Directory, "logs", node+".log"))
 		require.NoError(t, err)
 		require.Zero(t, strings.Count(string(log), "confirmed the shard after a cold start"), "the restart counts as a cold start on node %s", node)

@@ -77,7 +77,7 @@ func (c *confirmer) admitReport(report *Report) bool {
 	case c.isUnconfirmed() && !c.canExchange():
 		l.peer.isAbsent = l.peer.isGone()
 	case report.IsSuspended:
-		l.peer.observeSuspension(l.now)
+		l.peer.observePeerCheck(report)
 	case !isPaired || !c.canExchange():
 	case report.IsMerging && l.protocol.Recovery.GetPeerHold() == crosssite.Hold_HOLD_NONE:
 		if c.proposalCount == 0 {
