@@ -14,13 +14,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"serafin.example/store/test/knownbug"
 )
 
 // The server reads nothing between its last handshake message and resume, like a paused node.
 func TestCreatesThatWereResetDuringAPauseAreNotAppliedOverHTTP2(t *testing.T) {
-	knownbug.AllowFailure(t, "TR2", "a canceled create was applied")
 	const createCount = 80
 	f, source := newFixture(t), httptest.NewUnstartedServer(nil)
 	source.EnableHTTP2 = true
