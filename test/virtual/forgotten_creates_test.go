@@ -97,3 +97,22 @@ func TestRestoredSiteWithoutAWitnessGrantDoubtsUnknownEnvelopes(t *testing.T) {
 		})
 	}, useOneShard)
 }
+
+func TestMarkedRepeatWaitsForTheVotersThatHaveItsEnvelope(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		createWithoutThirdVoter(s, false)
+		request := s.Recorder.NewRequest(client.StepCreate)
+		request.Parties, request.Files = workload.NewParties(2), []history.File{history.NewFile(scenario.SmallFileSize)}
+		request.IsMultipart, request.ReportsAttempts = true, true
+		create := s.NewWrite("", request)
+		envelopeID := s.WaitForSuccess("a1", create).EnvelopeID
+		s.InjectFaults("kill a1", "kill a2", "heal", "start a3")
+		time.Sleep(voterReplacementTime)
+		require.ErrorContains(t, recoverSiteA(t, s, false, false), "add --confirm-data-loss")
+		time.Sleep(voterReplacementTime)
+		s.CreateEnvelope("a")
+		s.RequireRefusals("b", create)
+		s.InjectFaults("start a1", "start a2")
+		require.Equal(t, envelopeID, s.WaitForSuccess("b", create).EnvelopeID)
+	}, useSpareNodes)
+}

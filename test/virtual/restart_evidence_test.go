@@ -9,12 +9,10 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/admin"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 )
 
 func TestGracefulRestartInSyncWithADeadNodeKeepsListsComplete(t *testing.T) {
-	knownbug.ExpectFailure(t, "GE7", "is incomplete")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		id := s.CreateEnvelope("a")
 		s.InjectFaults("kill a3")

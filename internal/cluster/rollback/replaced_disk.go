@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/syncutil"
 )
 
 // A disk that returns after its node has registered another gets a new store id, and its replicas go to the
@@ -75,4 +76,20 @@ func (t *Tracker) wasStartProvenLocked() bool {
 		return t.wasStartProven
 	}
 	return t.verdict >= ComparedByWitness && !t.mayLackLastWrites
+}
+
+// judgeUncomparedHistoryLocked gives wasStartProven the value that a later check would have given it.
+func (t *Tracker) judgeUncomparedHistoryLocked() {
+	history := t.uncomparedHistory
+	if history == nil {
+		return
+	}
+	verdict, _ := decideVerdict(history, t.self.GetSite(), t.links.iterateObserverReports)
+	if verdict == Unknown {
+		return
+	}
+	mayLackLastWrites := t.mayHistoryBeRestored(history) && !hasFinalCounters(history, t.links.iterateObserverReports)
+	t.wasStartProven, t.uncomparedHistory = verdict >= ComparedByWitness && !mayLackLastWrites, nil
+	t.version++
+	syncutil.Notify(t.wakePublisher)
 }

@@ -12,7 +12,6 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/disk/anchor"
 	"serafin.example/store/internal/net/transport/transporttest"
-	"serafin.example/store/test/knownbug"
 )
 
 // fixedDisk is a Disk without new writes.
@@ -75,7 +74,6 @@ func TestDiskOfARestoredMachineStaysUnprovenAfterARunOnAnotherDisk(t *testing.T)
 
 // A node whose replicas are all quarantined marks its disk as checked without a verdict.
 func TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater(t *testing.T) {
-	knownbug.AllowFailure(t, "EE3", "Condition never satisfied")
 	node, _, network := startCheckedNode(t, 5)
 	node.stopNode()
 	network.SetStalled(ids.Witness, true)
@@ -83,4 +81,20 @@ func TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater(t *testing.T) {
 	node.MarkChecked()
 	network.SetStalled(ids.Witness, false)
 	waitUntil(t, func() bool { return node.HasAllWritesOf(realStoreID) })
+}
+
+func TestOldDiskThatIsCheckedBeforeAnyComparisonIsNeverProven(t *testing.T) {
+	node, _, network := startCheckedNode(t, 5)
+	node.stopNode()
+	node.counter.Store(4)
+	network.SetStalled(ids.Witness, true)
+	node.startNode(t, network, self)
+	node.MarkChecked()
+	network.SetStalled(ids.Witness, false)
+	waitUntil(t, func() bool {
+		node.mutex.Lock()
+		defer node.mutex.Unlock()
+		return node.uncomparedHistory == nil
+	})
+	require.False(t, node.HasAllWritesOf(realStoreID))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
@@ -63,6 +64,8 @@ type Tracker struct {
 	mayLackLastWrites, awaitsWitness bool
 	// wasStartProven is the result of wasStartProvenLocked when the disk was checked.
 	wasStartProven bool
+	// uncomparedHistory is the history from before a check that preceded any verdict. It is nil once it has one.
+	uncomparedHistory *History
 	// isMemoryRestored means that an observer has seen writes that follow the state of this running process.
 	isMemoryRestored bool
 	// version rises with each change, other than of the counter, that all links must receive.
@@ -184,9 +187,11 @@ func (t *Tracker) hasWitnessAnsweredLocked() bool {
 	return witness != nil && witness.answer != nil
 }
 
-// mayBeRestoredLocked is false for a disk of release 0.1, which has no anchor. By migrating it, the operator has stated that it is the newest.
-func (t *Tracker) mayBeRestoredLocked() bool {
-	return !t.history.isChecked() && !t.history.isOfFirstRelease() && t.anchor.file.MayBeRestored()
+func (t *Tracker) mayBeRestoredLocked() bool { return t.mayHistoryBeRestored(t.history) }
+
+// mayHistoryBeRestored is false for a disk of release 0.1, which has no anchor. By migrating it, the operator has stated that it is the newest.
+func (t *Tracker) mayHistoryBeRestored(history *History) bool {
+	return !history.isChecked() && !history.isOfFirstRelease() && t.anchor.file.MayBeRestored()
 }
 
 // IsConnected reports whether node is this one, or another of its site that has announced a verdict in its current run.
@@ -224,7 +229,9 @@ func (t *Tracker) IsOldCopy() bool {
 func (t *Tracker) MarkChecked() {
 	t.updateState(func() {
 		if t.disk != nil && !t.history.isChecked() {
-			t.wasStartProven = t.wasStartProvenLocked()
+			if t.wasStartProven = t.wasStartProvenLocked(); t.verdict == Unknown {
+				t.uncomparedHistory = proto.CloneOf(t.history)
+			}
 			t.history.markChecked()
 			t.anchor.file.StartStamping()
 			t.markHistoryChangedLocked()
@@ -259,7 +266,7 @@ func (t *Tracker) isDiskReplacedLocked() bool {
 func (t *Tracker) startRunLocked() {
 	storeID, counter := t.disk.GetDiskCounter()
 	t.history = startRun(t.history, storeID, counter, uint64(max(time.Now().UnixMicro(), 0)))
-	t.history.IsAnchorStamped = true
+	t.history.IsAnchorStamped, t.uncomparedHistory = true, nil
 	for _, l := range t.links.listLinks() {
 		l.answer, l.isAwaited, l.retryTime = nil, true, 0
 	}
@@ -288,6 +295,7 @@ func (t *Tracker) updateState(applyEvent func()) {
 }
 
 func (t *Tracker) updateVerdictLocked() (hasChanged bool) {
+	t.judgeUncomparedHistoryLocked()
 	verdict, isProvenBySite := decideVerdict(t.history, t.self.GetSite(), t.links.iterateObserverReports)
 	if _, counter := t.disk.GetDiskCounter(); counter == 0 && t.anchor.isDiskAbsent {
 		verdict = Behind

@@ -483,6 +483,8 @@ type State struct {
 	PeerKeptPosition uint64 `protobuf:"varint,104,opt,name=peer_kept_position,json=peerKeptPosition,proto3" json:"peer_kept_position,omitempty"`
 	// The latest Detach kept no create, and no Takeover has been ingested since.
 	HasAbandonedCreates bool `protobuf:"varint,105,opt,name=has_abandoned_creates,json=hasAbandonedCreates,proto3" json:"has_abandoned_creates,omitempty"`
+	// From cluster version 6: the births above partial_grant_position that the partial grant does not cover.
+	ExcludedBirths []uint64 `protobuf:"varint,170,rep,packed,name=excluded_births,json=excludedBirths,proto3" json:"excluded_births,omitempty"`
 	// Absent until the first cold start or re-seeding.
 	Recovery      *Recovery `protobuf:"bytes,18,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -729,6 +731,13 @@ func (x *State) GetHasAbandonedCreates() bool {
 	return false
 }
 
+func (x *State) GetExcludedBirths() []uint64 {
+	if x != nil {
+		return x.ExcludedBirths
+	}
+	return nil
+}
+
 func (x *State) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
@@ -785,8 +794,10 @@ type Recovery struct {
 	WitnessQueryNumber uint64 `protobuf:"varint,170,opt,name=witness_query_number,json=witnessQueryNumber,proto3" json:"witness_query_number,omitempty"`
 	// From cluster version 6: is_loss_possible was set without a report of loss.
 	IsLossUnreported bool `protobuf:"varint,171,opt,name=is_loss_unreported,json=isLossUnreported,proto3" json:"is_loss_unreported,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last merged entry that the peer must mirror before it ends its hold. Absent until a cold start or a merge at cluster version 6.
+	MergedPosition *uint64 `protobuf:"varint,172,opt,name=merged_position,json=mergedPosition,proto3,oneof" json:"merged_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -1006,6 +1017,13 @@ func (x *Recovery) GetIsLossUnreported() bool {
 		return x.IsLossUnreported
 	}
 	return false
+}
+
+func (x *Recovery) GetMergedPosition() uint64 {
+	if x != nil && x.MergedPosition != nil {
+		return *x.MergedPosition
+	}
+	return 0
 }
 
 // RecoveryChange changes a State's Recovery. Absent and zero fields change nothing.
@@ -1491,7 +1509,7 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"BirthRange\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12%\n" +
 	"\x0eafter_position\x18\x02 \x01(\x04R\rafterPosition\x12#\n" +
-	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\"\x81\v\n" +
+	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\"\xab\v\n" +
 	"\x05State\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12!\n" +
 	"\flog_position\x18\x02 \x01(\x04R\vlogPosition\x12-\n" +
@@ -1526,9 +1544,10 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\x13withdrawn_positions\x18f \x03(\x04R\x12withdrawnPositions\x12)\n" +
 	"\x10discard_position\x18g \x01(\x04R\x0fdiscardPosition\x12,\n" +
 	"\x12peer_kept_position\x18h \x01(\x04R\x10peerKeptPosition\x122\n" +
-	"\x15has_abandoned_creates\x18i \x01(\bR\x13hasAbandonedCreates\x12:\n" +
+	"\x15has_abandoned_creates\x18i \x01(\bR\x13hasAbandonedCreates\x12(\n" +
+	"\x0fexcluded_births\x18\xaa\x01 \x03(\x04R\x0eexcludedBirths\x12:\n" +
 	"\brecovery\x18\x12 \x01(\v2\x1e.serafin.crosssite.v1.RecoveryR\brecoveryB\x19\n" +
-	"\x17_partial_grant_position\"\x8d\n" +
+	"\x17_partial_grant_position\"\xd0\n" +
 	"\n" +
 	"\bRecovery\x12#\n" +
 	"\rrestart_epoch\x18\x01 \x01(\x04R\frestartEpoch\x12\x15\n" +
@@ -1561,8 +1580,10 @@ const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\rhas_run_alone\x18\xa2\x01 \x01(\bR\vhasRunAlone\x127\n" +
 	"\x18had_run_alone_at_restart\x18\xa3\x01 \x01(\bR\x14hadRunAloneAtRestart\x121\n" +
 	"\x14witness_query_number\x18\xaa\x01 \x01(\x04R\x12witnessQueryNumber\x12-\n" +
-	"\x12is_loss_unreported\x18\xab\x01 \x01(\bR\x10isLossUnreportedB\x16\n" +
-	"\x14_uncompared_position\"\xb0\b\n" +
+	"\x12is_loss_unreported\x18\xab\x01 \x01(\bR\x10isLossUnreported\x12-\n" +
+	"\x0fmerged_position\x18\xac\x01 \x01(\x04H\x01R\x0emergedPosition\x88\x01\x01B\x16\n" +
+	"\x14_uncompared_positionB\x12\n" +
+	"\x10_merged_position\"\xb0\b\n" +
 	"\x0eRecoveryChange\x12!\n" +
 	"\fmirror_floor\x18\x01 \x01(\x04R\vmirrorFloor\x12(\n" +
 	"\rrestart_epoch\x18\x02 \x01(\x04H\x00R\frestartEpoch\x88\x01\x01\x12\x15\n" +

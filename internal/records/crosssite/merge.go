@@ -20,6 +20,27 @@ func (s *State) MayPeerRestore(origin ids.Site) bool {
 	return origin == s.getSelf() && s.GetHome(Birth{origin, RestoredBirthPosition}) != origin
 }
 
+// RecordMergedEntries follows the entries that a merge has appended. isOrdinary means that they are uploads, or steps of an envelope that was
+// known or has this origin. Under an open Detach those equal any other backlog, without which the peer answers for none of them.
+func (s *State) RecordMergedEntries(isOrdinary bool) {
+	if s.Recovery != nil && (!isOrdinary || !s.IsDetached) {
+		s.Recovery.MergedPosition = new(s.LogPosition)
+	}
+}
+
+// StartMergeTracking follows a cold start at cluster version 6.
+func (s *State) StartMergeTracking() {
+	s.Recovery.MergedPosition = cmp.Or(s.Recovery.MergedPosition, new(uint64))
+}
+
+// GetHoldEndPosition returns the position that the mirror must reach to end the hold for peer, which has finished its merge.
+func (s *State) GetHoldEndPosition(peer *State) uint64 {
+	if peer.Recovery == nil || peer.Recovery.MergedPosition == nil || s.Recovery.PeerHold == Hold_HOLD_ALL {
+		return peer.LogPosition
+	}
+	return *peer.Recovery.MergedPosition
+}
+
 // HasUnservedDetach reports whether the group appended its Detach while unconfirmed, and has since found a defect.
 // It has shown none of the creates that this Detach keeps, and its newer disks may have voided them.
 func (s *State) HasUnservedDetach() bool {

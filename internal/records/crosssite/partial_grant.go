@@ -31,9 +31,9 @@ func (s *State) CanCommitPartialGrant(peer *Confirmation) bool {
 }
 
 // CommitPartialGrant makes the envelopes that were born after position private, if detachNumber is the open Detach.
-// The caller must ensure that none of them has a second entry before that Detach, which the Takeover would void.
-func (s *State) CommitPartialGrant(detachNumber, position uint64) {
+// excludedBirths must list those that have a second entry before that Detach, which the Takeover will void.
+func (s *State) CommitPartialGrant(detachNumber, position uint64, excludedBirths ...uint64) {
 	if s.acceptsPartialGrant() && detachNumber == s.DetachNumber {
-		s.PartialGrantPosition = new(min(position, s.DetachPosition))
+		s.PartialGrantPosition, s.ExcludedBirths = new(min(position, s.DetachPosition)), excludedBirths
 	}
 }

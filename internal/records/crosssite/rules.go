@@ -47,7 +47,7 @@ func (s *State) GetHome(birth Birth) ids.Site {
 
 // IsPrivate reports whether the envelope was born here after the open Detach, or has a partial grant. No takeover can include it.
 func (s *State) IsPrivate(birth Birth) bool {
-	return s.IsDetached && birth.Origin == s.getSelf() && birth.Position > s.GetPrivatePosition()
+	return s.IsDetached && birth.Origin == s.getSelf() && birth.Position > s.GetPrivatePosition() && !slices.Contains(s.ExcludedBirths, birth.Position)
 }
 
 // CanAppendStep reports whether this site may order the next step of an existing envelope.

@@ -48,7 +48,7 @@ func (s *State) AppendMarker(kind MarkerKind) *Marker {
 			s.KeptPosition = position
 		}
 	case MarkerKind_MARKER_KIND_RESYNC:
-		s.IsDetached, s.PartialGrantPosition, marker.Argument = false, nil, s.DetachNumber
+		s.IsDetached, s.PartialGrantPosition, s.ExcludedBirths, marker.Argument = false, nil, nil, s.DetachNumber
 		s.HasSoloGrant, s.HasTakeoverGrant, s.IsGrantFromPeer = false, false, false
 		if s.Recovery != nil {
 			marker.DoubtedBirths, s.Recovery.HasRunAlone = cloneRanges(s.Recovery.OwnDoubts), false

@@ -7,7 +7,6 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/records/crosssite"
-	"serafin.example/store/test/knownbug"
 )
 
 func TestOldDiskLeavesARunUnprovenBeforeAnyDecision(t *testing.T) {
@@ -37,9 +36,21 @@ func TestOverwrittenTailLeavesARunUnprovenUnlessAllDisksAreProven(t *testing.T) 
 	}
 }
 
-func TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog(t *testing.T) {
-	knownbug.ExpectFailure(t, "HT3", "the hold lasts until the backlog has crossed")
-	own := &crosssite.State{MirrorPosition: 5, Recovery: &crosssite.Recovery{PeerHold: crosssite.Hold_HOLD_OLD}}
-	peer := &crosssite.State{LogPosition: 1000, Recovery: &crosssite.Recovery{RestartPosition: 1000}}
-	require.True(t, new(roundState).canEndPeerHold(own, peer), "the hold lasts until the backlog has crossed")
+func TestHoldForAMergeEndsBeforeTheBacklogUnlessItHasForked(t *testing.T) {
+	source := newMemoryMachine(ids.SiteA)
+	source.commitCommand(newLifecycleCommand(0, 0, 1, 2))
+	for action, isEndExpected := range map[MergeAction]bool{
+		MergeAction_MERGE_ACTION_MARK_SOURCE: true, MergeAction_MERGE_ACTION_EXTEND: true, MergeAction_MERGE_ACTION_FORK: false,
+	} {
+		peer := newMemoryMachine(ids.SiteA)
+		peer.commitCommand(&Command{Transition: &Transition{MarkerKind: crosssite.MarkerKind_MARKER_KIND_DETACH}})
+		peer.commitCommand(newLifecycleCommand(0, 0))
+		peer.commitRecoveryChange(&crosssite.RecoveryChange{RunId: 1})
+		peer.commitRecoveryChange(&crosssite.RecoveryChange{Trust: new(crosssite.Trust_TRUST_CONFIRMED)})
+		peer.commitMerge(&MergeRequest{Action: action, Steps: getEncodedSteps(source.getFirstEnvelope().steps)})
+		own := &crosssite.State{MirrorPosition: 1, Recovery: &crosssite.Recovery{PeerHold: crosssite.Hold_HOLD_OLD}}
+		require.Equal(t, isEndExpected, new(roundState).canEndPeerHold(own, peer.header.Protocol), "%s", action)
+		own.Recovery.PeerHold = crosssite.Hold_HOLD_ALL
+		require.False(t, new(roundState).canEndPeerHold(own, peer.header.Protocol), "%s", action)
+	}
 }

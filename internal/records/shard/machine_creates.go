@@ -121,19 +121,32 @@ func (m *machine) voidReplacedCreates(expressCopy *ExpressCopy) {
 	}
 }
 
+// maxExcludedBirthCount bounds the header, which every command writes. The position of a partial grant covers any further births.
+const maxExcludedBirthCount = 256
+
 // applyPartialGrant raises position above every envelope of which the peer's Takeover will void an entry.
 func (m *machine) applyPartialGrant(detachNumber, position uint64) {
 	protocol := m.header.Protocol
 	position = max(position, protocol.ConfirmedPosition)
+	var excludedBirths []uint64
 	if position < protocol.DetachPosition {
 		m.storage.Scan(makeLogKey(position+1), makeLogKey(protocol.DetachPosition+1), func(_, record []byte) bool {
 			if entry := mustDecode[Entry](record[recordHashSize:]); len(entry.EnvelopeKey) > 0 && !entry.IsWithdrawable {
-				if birth := m.histories.getCompactHistory(ids.EnvelopeKey(entry.EnvelopeKey)).getBirth(); birth.Origin == m.options.Site {
-					position = max(position, birth.Position)
+				if birth := m.histories.getCompactHistory(ids.EnvelopeKey(entry.EnvelopeKey)).getBirth(); birth.Origin == m.options.Site && birth.Position > position {
+					excludedBirths = append(excludedBirths, birth.Position)
 				}
 			}
 			return true
 		})
 	}
-	protocol.CommitPartialGrant(detachNumber, position)
+	slices.Sort(excludedBirths)
+	excludedBirths = slices.Compact(excludedBirths)
+	maxCount := 0
+	if m.isVersionActive(clusterversion.CorrectedRules) {
+		maxCount = maxExcludedBirthCount
+	}
+	if excessCount := len(excludedBirths) - maxCount; excessCount > 0 {
+		position, excludedBirths = excludedBirths[excessCount-1], excludedBirths[excessCount:]
+	}
+	protocol.CommitPartialGrant(detachNumber, position, excludedBirths...)
 }

@@ -32,6 +32,18 @@ func (m *machine) canMerge(target *history, request *MergeRequest) bool {
 
 // applyMerge takes a request that the leader has validated. It does nothing if a precondition has ended since.
 func (m *machine) applyMerge(merge *Merge) {
+	protocol, action := m.header.Protocol, merge.Request.Action
+	previousPosition, isOrdinary := protocol.LogPosition, action == MergeAction_MERGE_ACTION_RESTORE_UPLOADS
+	if action == MergeAction_MERGE_ACTION_EXTEND {
+		key := ids.EnvelopeKey(merge.EnvelopeKey)
+		isOrdinary = key.GetOrigin() == m.options.Site || m.histories.getHistory(key).exists()
+	}
+	if m.applyMergeAction(merge); protocol.LogPosition > previousPosition && m.isVersionActive(clusterversion.CorrectedRules) {
+		protocol.RecordMergedEntries(isOrdinary)
+	}
+}
+
+func (m *machine) applyMergeAction(merge *Merge) {
 	switch request := merge.Request; {
 	case !m.isVersionActive(clusterversion.Recovery), !m.admitLossRequest(request):
 	case request.Action == MergeAction_MERGE_ACTION_ACKNOWLEDGE_LOSS:

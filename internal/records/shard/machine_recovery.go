@@ -18,6 +18,9 @@ func (m *machine) applyRecover(command *Recover) {
 	}
 	if command.Change.RunId != 0 {
 		m.header.IdEpoch = command.Change.RunId
+		if m.header.Protocol.Recovery != nil && m.isVersionActive(clusterversion.CorrectedRules) {
+			m.header.Protocol.StartMergeTracking()
+		}
 	}
 	m.recordBirth(crosssite.Birth{})
 	if command.AbandonsSource {

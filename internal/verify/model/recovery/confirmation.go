@@ -35,6 +35,7 @@ func (w *world) startRun(s *site) {
 	if w.mutation != coldStartIsTrusted {
 		s.idEpoch = w.newID()
 		w.applyChange(s, &crosssite.RecoveryChange{RunId: s.idEpoch})
+		s.protocol.StartMergeTracking()
 	}
 	if w.mutation == doubtIgnoresCut {
 		s.protocol.Recovery.HadRunAloneAtRestart = false
@@ -126,7 +127,7 @@ func (w *world) askPeer(s *site, voters crosssite.VoterCounts) crosssite.PeerAns
 	if w.applyChange(s, &crosssite.RecoveryChange{IsCompared: s.needsComparison(), PeerLogPosition: peerLogPosition}); peer.IsUnconfirmed() || peer.IsMerging() {
 		return crosssite.PeerUnconfirmed
 	}
-	if p.MirrorPosition >= peer.LogPosition || w.mutation == holdEndsBeforeCatchUp {
+	if p.MirrorPosition >= p.GetHoldEndPosition(peer) || w.mutation == holdEndsBeforeCatchUp {
 		w.applyChange(s, &crosssite.RecoveryChange{PeerHold: new(crosssite.Hold_HOLD_NONE)})
 	}
 	return crosssite.PeerConfirmed

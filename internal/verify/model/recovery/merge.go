@@ -192,6 +192,7 @@ func (w *world) mergeEnvelope(owner, home *site, index int) {
 func (w *world) restoreStep(s *site, index int, ancestry, chainAncestry stepSet) {
 	w.revivedSteps |= ancestry &^ w.everShown
 	s.protocol.AppendEntry()
+	s.protocol.RecordMergedEntries(len(s.envelopes[index].chain) > 0 || w.getMergeBirth(s, index).Origin == s.id)
 	w.writeEntry(s, entry{
 		envelope: index, birth: w.getMergeBirth(s, index), parent: s.envelopes[index].getAncestry(), ancestry: ancestry, isBacklog: true, isRestored: true,
 		chainAncestry: chainAncestry | s.envelopes[index].getAwaitedSteps(),
@@ -201,6 +202,7 @@ func (w *world) restoreStep(s *site, index int, ancestry, chainAncestry stepSet)
 func (w *world) appendFork(s *site, index int, branchSteps stepSet) {
 	w.violation = cmp.Or(w.violation, w.checkFork(s, index))
 	s.protocol.AppendEntry()
+	s.protocol.RecordMergedEntries(false)
 	w.writeEntry(s, entry{envelope: index, branchSteps: branchSteps, isBacklog: true})
 }
 

@@ -156,7 +156,7 @@ func (m *model) ApplyAction(st *state, a action) {
 	case actionCommitPeerGrant:
 		self.grant = grantSolo
 	case actionCommitPartialGrant:
-		self.privatePosition = m.findPartialGrantPosition(st, a.site)
+		m.commitPartialGrant(st, a.site)
 	case actionTakeover:
 		st.remaining.takeovers--
 		self.appendEntry(entry{kind: entryTakeover, argument: self.mirrorPosition})
@@ -164,7 +164,7 @@ func (m *model) ApplyAction(st *state, a action) {
 		self.skipping = m.mutation != takeoverWithoutSkip
 	case actionResync:
 		self.appendEntry(entry{kind: entryResync, argument: self.detachNumber})
-		self.detachPosition, self.privatePosition = 0, 0
+		self.detachPosition, self.privatePosition, self.excludedEnvelopes = 0, 0, 0
 		if m.mutation != grantSurvivesResync {
 			self.grant = grantNone
 		}

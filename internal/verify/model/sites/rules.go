@@ -8,7 +8,7 @@ func isHome(s *site, siteIndex, id uint8) bool {
 
 func (m *model) isPrivate(s *site, siteIndex, id uint8) bool {
 	bornDetached := s.envelopes[id].birth > s.privatePosition || m.mutation == privateAnyBirth
-	return s.isDetached() && id%2 == siteIndex && bornDetached
+	return s.isDetached() && id%2 == siteIndex && bornDetached && s.excludedEnvelopes&(1<<id) == 0
 }
 
 func (m *model) isPurge(e entry) bool { return e.kind == entryStep && e.argument > m.terminalVersion }
@@ -65,13 +65,18 @@ func (m *model) findPartialGrantPosition(st *state, siteIndex uint8) uint8 {
 	if m.mutation == partialGrantAnyBirth {
 		return 0
 	}
-	granted := peer.watermark[siteIndex]
-	for position := granted + 1; position < self.detachPosition && m.mutation != partialGrantOfSkippedStep; position++ {
-		if e := self.log[position]; e.kind == entryStep && !e.hasFlag(flagWithdrawable) && e.envelope%2 == siteIndex {
-			granted = max(granted, self.envelopes[e.envelope].birth)
+	return peer.watermark[siteIndex]
+}
+
+// commitPartialGrant excludes the envelopes with a step that the Takeover will void.
+func (m *model) commitPartialGrant(st *state, siteIndex uint8) {
+	self := &st.sites[siteIndex]
+	self.privatePosition = m.findPartialGrantPosition(st, siteIndex)
+	for position := self.privatePosition + 1; position < self.detachPosition && m.mutation != partialGrantOfSkippedStep; position++ {
+		if e := self.log[position]; e.kind == entryStep && !e.hasFlag(flagWithdrawable) && e.envelope%2 == siteIndex && self.envelopes[e.envelope].birth > self.privatePosition {
+			self.excludedEnvelopes |= 1 << e.envelope
 		}
 	}
-	return granted
 }
 
 func (m *model) canTakeover(s *site) bool {
@@ -87,7 +92,7 @@ func appendDetach(s *site) {
 	s.detachNumber++
 	s.appendEntry(entry{kind: entryDetach, argument: s.detachNumber})
 	s.detachPosition, s.privatePosition, s.keptPosition = s.logLength, s.logLength, s.logLength
-	s.grant = grantNone
+	s.grant, s.excludedEnvelopes = grantNone, 0
 }
 
 func (m *model) appendStep(s *site, id uint8, flags entryFlags) {

@@ -63,6 +63,7 @@ type site struct {
 	detachNumber      uint8
 	detachPosition    uint8 // position of the open Detach; 0 while attached
 	privatePosition   uint8 // detachPosition, or less after a partial grant
+	excludedEnvelopes uint8 // one bit for each envelope that the partial grant does not cover
 	keptPosition      uint8 // position of the latest Detach; 0 if a Takeover forced it
 	grant             grantKind
 	oldestLeaseNumber uint8 // leases issued under a lower detach number have expired
