@@ -33,4 +33,19 @@ The model has no repeated requests, so only `test/virtual/forgotten_creates_test
 **RD8.** 20,000 walks of a new scenario found an older fault. A restored group created an envelope while unconfirmed, was restored again, and retired unaided, so that envelope went backwards.
 The peer had mirrored a forgotten `Resync` with the same detach number. Private steps that were never compared now make the retirement wait, whatever that number is.
 
-**The rest of RD1.** `TestRepeatOfACreateThatARestoreErasedMakesNoSecondEnvelope` restores an isolated site to before its cut, and is expected to fail.
+## The rest of RD1
+
+A model that did not write the argument above has checked it, and found one case that it does not cover. While a site [waited for missing voters](former-voters.md) or merged their replicas, it denied the keys that only those had.
+A repeat at the other site with `Serafin-Tried-Other-Site: true` then made a second envelope. Such a site now refuses that lookup, as one with a doubt does: `TestMarkedRepeatWaitsForTheVotersThatHaveItsEnvelope`.
+The cost is 503 `key_in_doubt` for marked repeats until the voters return or the operator confirms.
+
+Three cases remain, all for a repeat that is not `strict` and that the site which gets it cannot tell from a new key.
+
+| Case | The same state results from | What a refusal would break |
+| --- | --- | --- |
+| An isolated site is restored to before its cut | A power loss of a site that was in sync | No create would be accepted after a power loss. |
+| A lone site is restored, and has a doubt | A power loss of a lone site | Neither site would accept a create with a key until `site recover`. |
+| The voters that accepted the key in isolation are down, and the shard is rebuilt | Two machines that died in a site that was in sync | The same for that shard. A refusal at this site alone does not help, since the client then goes to the other with an attempt that was not applied. |
+
+The first has no fix. In the others the store could refuse, and the brief's promise that both sites accept new envelopes was given precedence.
+`TestRepeatOfACreateThatARestoreErasedMakesNoSecondEnvelope` shows the first, and is expected to fail.

@@ -8,8 +8,11 @@ and `cursor=now` and unknown ids get 503. Reads, signatures and older cursors wo
 **Cause.** With a voter missing, `isProvenByCounters` needs a majority with the verdict `current`. In the test the two running disks are only `compared` when the shard decides, so it
 gets `TRUST_PARTIAL`: the dead disk might hold envelopes of an isolation. Nothing records that the two were stopped while in sync.
 
-**Open.** No fix was built. A graceful stop in sync could be recorded, and a majority of such disks accepted. But a final counter proves the end of a run, not that
-[no run followed](restore-without-evidence.md#the-fix): one of those disks, restored, may have formed a quorum with the missing one in a later isolation. The rule must therefore also require
-anchor files that were not restored, which disks of release 0.1 lack, and belongs in the recovery model first. A wrong rule would answer 404 for an acknowledged envelope.
+**Fix.** No record of the stop is needed. An anchor file that was not restored shows that its disk lacks no write, and a majority of such disks includes one of every quorum. That now replaces the verdict `current`, as it already did for a forgotten grant.
+It also covers a kill, and disks of release 0.1, which the operator has called the newest by migrating them. In the recovery model an old disk never has that proof.
 
-**Test.** `TestGracefulRestartInSyncWithADeadNodeKeepsListsComplete` is expected to fail. It restarts the cluster, and does not migrate it.
+**Rejected on paper.** Accepting final counters alone: they prove the end of a run, not that [no run followed](restore-without-evidence.md#the-fix). So after a reboot of the machines, a dead voter still needs `site recover --confirm-newest-disks`.
+
+**Cost.** None.
+
+**Test.** `TestGracefulRestartInSyncWithADeadNodeKeepsListsComplete`. It restarts the cluster, and does not migrate it.

@@ -22,14 +22,14 @@ In the tester's script all 40 reads succeeded while 2,531 records were owed.
 
 **What failed.** Using the watermark alone makes such a step final. The mutation `partial-grant-of-skipped-step` shows it.
 
-## EE4, open: the cases without a partial grant
+## EE4: the cases without a partial grant
 
 **Found by** a developer, a model, who checked what the fix of HT4 had left.
 
-A kept create still answers 503 at both sites until its shard has caught up, if it was born no later than an envelope with a step which the `Takeover` voids.
-So it does while either group is recovering, and after a doubtful `Takeover`. Nothing is lost, and no answer is wrong.
+A kept create answered 503 at both sites until its shard had caught up, if it was born no later than an envelope with a step which the `Takeover` voids. The grant was one position, which had to be above every such envelope.
 
-**Why it is open.** The grant is one position, and everything above it is private. Excluding single envelopes needs a replicated set in the rules of finality, and lowering the position is the unsafe mutation above.
-In the other two cases the site does not know which steps the other may have shown, so 503 is the only safe answer.
+**Fix.** From cluster version 6 the grant lists the births that it excludes, up to 256, and only further ones raise its position. The model `sites` has the set, and the mutation `partial-grant-of-skipped-step` empties it.
 
-**Test.** `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` is expected to fail.
+**What still waits.** There is no partial grant while either group is recovering, or after a doubtful `Takeover`. The site then does not know which steps the other may have shown.
+
+**Test.** `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep`.

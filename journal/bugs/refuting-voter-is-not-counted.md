@@ -14,7 +14,7 @@
 
 **What failed.** The first version needed an unchecked disk. A node whose replicas are all quarantined marks its disk as checked at once, so it now remembers the verdict.
 
-## EE3, open: the disk is marked as checked before its counters are compared
+## EE3: the disk is marked as checked before its counters are compared
 
 **Found by** a developer, a model, who checked what the fix of TA2 had left.
 
@@ -22,7 +22,9 @@
 
 **Cause.** The mark deletes the counters of the earlier runs, which the comparison needs.
 
-**Why it is open.** Delaying the mark also delays the renewal of the anchor's stamp, and leaves the node's verdict unknown for its other shards while both observers are down.
-Keeping the counters needs a second stored history. Either widens a rule that rebuilds a shard without an operator, and that rule has already [sealed envelopes twice](restored-disk-mounted-late.md).
+**Fix.** If the mark precedes any verdict, the node keeps the earlier history in memory, and judges it by the same rule once the answers arrive. Until then it publishes the earlier checked run, so that no observer forgets those counters.
+The result is the one that a later mark would have had, so the rule is no wider. A restart in between still loses the proof.
 
-**Test.** `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` is expected to fail.
+**Rejected on paper.** Delaying the mark also delays the renewal of the anchor's stamp, and leaves the node's verdict unknown for its other shards while both observers are down.
+
+**Tests.** `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater`, `TestOldDiskThatIsCheckedBeforeAnyComparisonIsNeverProven`.

@@ -15,9 +15,12 @@ And the copy held the shard, whose peer ends its hold only once it has the whole
 **Fix of HT1 and HT2.** The steps are still restored, but [harmlessly](replaced-node-restores-duplicate.md): the home checks the key of an unacknowledged create, and an unacknowledged action gets a new event id.
 That entry has the tests. The tester's scripts pass, twice each. [HU3](event-id-of-reused-position.md) was the rest of HT2.
 
-**HT3 is open.** [CI19](empty-entry-is-quarantined.md) makes most such copies unnecessary: the tester's script, which had needed one to three restarts, got no copy in 30.
-If there is a copy, the hold lasts as before. `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` is expected to fail.
-Not tried: a replicated position of the last merged entry, at which the peer could end its hold, and counting the live shard's express copies in the comparison.
+**Fix of HT3.** [CI19](empty-entry-is-quarantined.md) made most such copies unnecessary. From cluster version 6, the group also replicates the position of the last merged entry that the peer needs, and the peer ends its hold there.
+The position of the last merged entry of any kind would not do, because a restored tail lies at the end of the backlog. But under an open `Detach`, restored steps and uploads equal any other backlog, for which the peer asks the home.
+So only forks, purges, policies, records of voided creates and unknown envelopes of the peer's origin count, and everything that an attached group merges. The recovery model has the rule.
+`TestHoldForAMergeEndsBeforeTheBacklogUnlessItHasForked` covers it; the tester's script no longer gets a copy, so it shows nothing.
+
+The hold still lasts for the backlog in front of such an entry. A copy that has the peer's steps, which its own mirror has yet to reach again, also waits for them.
 
 **Cost.** None.
 
