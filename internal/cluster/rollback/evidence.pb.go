@@ -143,8 +143,10 @@ type Announcement struct {
 	MayBeRestored bool `protobuf:"varint,6,opt,name=may_be_restored,json=mayBeRestored,proto3" json:"may_be_restored,omitempty"`
 	// True while may_be_restored is, until the witness has answered. The other observers may be restored copies too.
 	AwaitsWitness bool `protobuf:"varint,7,opt,name=awaits_witness,json=awaitsWitness,proto3" json:"awaits_witness,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// True if the disk is unchecked, its last run stopped gracefully, and the anchor file is no copy.
+	WasStoppedGracefully bool `protobuf:"varint,8,opt,name=was_stopped_gracefully,json=wasStoppedGracefully,proto3" json:"was_stopped_gracefully,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -222,6 +224,13 @@ func (x *Announcement) GetMayBeRestored() bool {
 func (x *Announcement) GetAwaitsWitness() bool {
 	if x != nil {
 		return x.AwaitsWitness
+	}
+	return false
+}
+
+func (x *Announcement) GetWasStoppedGracefully() bool {
+	if x != nil {
+		return x.WasStoppedGracefully
 	}
 	return false
 }
@@ -555,8 +564,10 @@ type History struct {
 	Replaced *History `protobuf:"bytes,9,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// False if the release of this run wrote no stamp to the anchor file.
 	IsAnchorStamped bool `protobuf:"varint,10,opt,name=is_anchor_stamped,json=isAnchorStamped,proto3" json:"is_anchor_stamped,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// True once this run has made its last write in a graceful stop.
+	IsStopped     bool `protobuf:"varint,11,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -659,6 +670,13 @@ func (x *History) GetIsAnchorStamped() bool {
 	return false
 }
 
+func (x *History) GetIsStopped() bool {
+	if x != nil {
+		return x.IsStopped
+	}
+	return false
+}
+
 // RunEnd is the counter that the disk had at the start after a run. Run 0 is the time before the first History.
 type RunEnd struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -666,6 +684,7 @@ type RunEnd struct {
 	Counter uint64                 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
 	// True if the run went on after the witness had last answered it.
 	WasWitnessSilent bool `protobuf:"varint,3,opt,name=was_witness_silent,json=wasWitnessSilent,proto3" json:"was_witness_silent,omitempty"`
+	WasStopped       bool `protobuf:"varint,4,opt,name=was_stopped,json=wasStopped,proto3" json:"was_stopped,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -721,6 +740,13 @@ func (x *RunEnd) GetWasWitnessSilent() bool {
 	return false
 }
 
+func (x *RunEnd) GetWasStopped() bool {
+	if x != nil {
+		return x.WasStopped
+	}
+	return false
+}
+
 var File_internal_cluster_rollback_evidence_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rollback_evidence_proto_rawDesc = "" +
@@ -735,7 +761,7 @@ const file_internal_cluster_rollback_evidence_proto_rawDesc = "" +
 	"checkedRun\x12\"\n" +
 	"\ris_first_hand\x18\x06 \x01(\bR\visFirstHand\x12\x1b\n" +
 	"\thas_ended\x18\a \x01(\bR\bhasEnded\x12\x19\n" +
-	"\bis_final\x18\b \x01(\bR\aisFinal\"\x91\x03\n" +
+	"\bis_final\x18\b \x01(\bR\aisFinal\"\xc7\x03\n" +
 	"\fAnnouncement\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x18\n" +
@@ -744,7 +770,8 @@ const file_internal_cluster_rollback_evidence_proto_rawDesc = "" +
 	"\x13lost_detach_numbers\x18\x04 \x03(\v28.serafin.evidence.v1.Announcement.LostDetachNumbersEntryR\x11lostDetachNumbers\x12/\n" +
 	"\x14may_lack_last_writes\x18\x05 \x01(\bR\x11mayLackLastWrites\x12&\n" +
 	"\x0fmay_be_restored\x18\x06 \x01(\bR\rmayBeRestored\x12%\n" +
-	"\x0eawaits_witness\x18\a \x01(\bR\rawaitsWitness\x1aD\n" +
+	"\x0eawaits_witness\x18\a \x01(\bR\rawaitsWitness\x124\n" +
+	"\x16was_stopped_gracefully\x18\b \x01(\bR\x14wasStoppedGracefully\x1aD\n" +
 	"\x16LostDetachNumbersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8c\x01\n" +
@@ -771,7 +798,7 @@ const file_internal_cluster_rollback_evidence_proto_rawDesc = "" +
 	"\rechoed_marker\x18\a \x01(\v2\x1b.serafin.evidence.v1.MarkerR\fechoedMarker\"\x91\x01\n" +
 	"\x12StoredObservations\x12D\n" +
 	"\fobservations\x18\x01 \x03(\v2 .serafin.evidence.v1.ObservationR\fobservations\x125\n" +
-	"\amarkers\x18\x02 \x03(\v2\x1b.serafin.evidence.v1.MarkerR\amarkers\"\x98\x03\n" +
+	"\amarkers\x18\x02 \x03(\v2\x1b.serafin.evidence.v1.MarkerR\amarkers\"\xb7\x03\n" +
 	"\aHistory\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x129\n" +
@@ -783,11 +810,15 @@ const file_internal_cluster_rollback_evidence_proto_rawDesc = "" +
 	"\vis_old_copy\x18\b \x01(\bR\tisOldCopy\x128\n" +
 	"\breplaced\x18\t \x01(\v2\x1c.serafin.evidence.v1.HistoryR\breplaced\x12*\n" +
 	"\x11is_anchor_stamped\x18\n" +
-	" \x01(\bR\x0fisAnchorStamped\"b\n" +
+	" \x01(\bR\x0fisAnchorStamped\x12\x1d\n" +
+	"\n" +
+	"is_stopped\x18\v \x01(\bR\tisStopped\"\x83\x01\n" +
 	"\x06RunEnd\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12,\n" +
-	"\x12was_witness_silent\x18\x03 \x01(\bR\x10wasWitnessSilentB1Z/serafin.example/store/internal/cluster/rollbackb\x06proto3"
+	"\x12was_witness_silent\x18\x03 \x01(\bR\x10wasWitnessSilent\x12\x1f\n" +
+	"\vwas_stopped\x18\x04 \x01(\bR\n" +
+	"wasStoppedB1Z/serafin.example/store/internal/cluster/rollbackb\x06proto3"
 
 var (
 	file_internal_cluster_rollback_evidence_proto_rawDescOnce sync.Once

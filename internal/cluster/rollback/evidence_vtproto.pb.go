@@ -138,6 +138,16 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasStoppedGracefully {
+		i--
+		if m.WasStoppedGracefully {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.AwaitsWitness {
 		i--
 		if m.AwaitsWitness {
@@ -536,6 +546,16 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStopped {
+		i--
+		if m.IsStopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IsAnchorStamped {
 		i--
 		if m.IsAnchorStamped {
@@ -662,6 +682,16 @@ func (m *RunEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasStopped {
+		i--
+		if m.WasStopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.WasWitnessSilent {
 		i--
 		if m.WasWitnessSilent {
@@ -749,6 +779,9 @@ func (m *Announcement) SizeVT() (n int) {
 		n += 2
 	}
 	if m.AwaitsWitness {
+		n += 2
+	}
+	if m.WasStoppedGracefully {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -913,6 +946,9 @@ func (m *History) SizeVT() (n int) {
 	if m.IsAnchorStamped {
 		n += 2
 	}
+	if m.IsStopped {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -930,6 +966,9 @@ func (m *RunEnd) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Counter))
 	}
 	if m.WasWitnessSilent {
+		n += 2
+	}
+	if m.WasStopped {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1369,6 +1408,26 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsWitness = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasStoppedGracefully", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasStoppedGracefully = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2365,6 +2424,26 @@ func (m *History) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAnchorStamped = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2474,6 +2553,26 @@ func (m *RunEnd) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasWitnessSilent = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

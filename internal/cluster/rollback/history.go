@@ -21,7 +21,7 @@ func startRun(previous *History, storeID, counter, minimumRun uint64) *History {
 	if previous.GetStoreId() != storeID {
 		previous = &History{Replaced: previous.newReplacedHistory()}
 	}
-	ancestors := append(slices.Clone(previous.Ancestors), &RunEnd{Run: previous.Run, Counter: counter, WasWitnessSilent: previous.IsWitnessSilent})
+	ancestors := append(slices.Clone(previous.Ancestors), &RunEnd{Run: previous.Run, Counter: counter, WasWitnessSilent: previous.IsWitnessSilent, WasStopped: previous.IsStopped})
 	if len(ancestors) > maxAncestorCount {
 		ancestors = dropRunWithoutWrites(ancestors)
 	}
@@ -61,6 +61,11 @@ func (h *History) isOfFirstRelease() bool {
 	}
 	first := h.Ancestors[0]
 	return first.Run == 0 && first.Counter > 0 && first.Counter == h.Ancestors[len(h.Ancestors)-1].Counter
+}
+
+// wasStoppedGracefully takes the operator's word for a disk of release 0.1.
+func (h *History) wasStoppedGracefully() bool {
+	return h.isOfFirstRelease() || !h.isChecked() && h.Ancestors[len(h.Ancestors)-1].WasStopped
 }
 
 func (h *History) markChecked() { h.Ancestors, h.IsBehind = nil, false }

@@ -182,6 +182,17 @@ func (t *Tracker) AwaitsWitness(node ids.NodeID) bool {
 	return found == nil || found.announcement == nil || found.announcement.AwaitsWitness
 }
 
+// WasStoppedGracefully gives Announcement.WasStoppedGracefully of a node of this site.
+func (t *Tracker) WasStoppedGracefully(node ids.NodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node == t.self {
+		return t.getAnnouncementLocked().WasStoppedGracefully
+	}
+	found := t.links.findLink(node)
+	return found != nil && found.announcement.GetWasStoppedGracefully()
+}
+
 func (t *Tracker) hasWitnessAnsweredLocked() bool {
 	witness := t.links.findLink(ids.Witness)
 	return witness != nil && witness.answer != nil
@@ -336,7 +347,7 @@ func (t *Tracker) updateLink(node ids.NodeID, applyEvent func(*link)) {
 func (t *Tracker) getAnnouncementLocked() *Announcement {
 	return &Announcement{
 		ProcessId: t.processID, Version: t.version, Verdict: uint32(t.verdict), LostDetachNumbers: t.anchor.lostDetachNumbers, MayLackLastWrites: t.mayLackLastWrites,
-		MayBeRestored: t.mayBeRestoredLocked(), AwaitsWitness: t.awaitsWitness,
+		MayBeRestored: t.mayBeRestoredLocked(), AwaitsWitness: t.awaitsWitness, WasStoppedGracefully: t.history.wasStoppedGracefully() && !t.mayBeRestoredLocked(),
 	}
 }
 

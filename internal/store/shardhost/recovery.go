@@ -159,6 +159,9 @@ func (r *hostedReplica) inspectGroup(ctx context.Context, awaitsVoters bool) (sh
 	sources, err := recovery.ListSources(ctx, r.shard)
 	voters := countVoters(status, sources, recovery.Evidence.GetDiskEvidence, r.host.options.Liveness.IsUp)
 	for _, voter := range status.Voters {
+		if slices.Contains(status.Current, voter) && recovery.Evidence.GetVerdict(voter.Node) >= rollback.ComparedByWitness && recovery.Evidence.WasStoppedGracefully(voter.Node) {
+			voters.StoppedGracefully++
+		}
 		if slices.Contains(status.Current, voter) && recovery.Evidence.MayBeRestored(voter.Node) {
 			voters.MayBeRestored++
 			if recovery.Evidence.AwaitsWitness(voter.Node) {

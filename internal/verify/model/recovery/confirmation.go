@@ -187,6 +187,9 @@ func (w *world) countVoters(s *site, variant uint8) crosssite.VoterCounts {
 	}
 	if !s.isOld {
 		counts.HasLastWrites = counts.Compared - counts.MayLackLastWrites
+		if isComparedByWitness {
+			counts.StoppedGracefully = counts.HasLastWrites
+		}
 	}
 	return counts
 }
