@@ -29,6 +29,10 @@ const (
 	// maxNewQuotaWait replaces it for the first refresh after a notice, when the status is known to be obsolete.
 	maxNewQuotaWait = time.Second
 	refreshTimeout  = 5 * time.Second
+	// maxObsoleteTime is how long after that first refresh a status counts as obsolete. It then applies again, because a shard may stay
+	// without a leader, or have lost the revision with a site. Meanwhile a failed refresh is repeated after obsoleteRetryDelay.
+	maxObsoleteTime    = measureTimeout
+	obsoleteRetryDelay = 100 * time.Millisecond
 	// The timeout of a notice doubles from noticeTimeout to maxNoticeTimeout.
 	noticeTimeout    = 250 * time.Millisecond
 	maxNoticeTimeout = time.Second
@@ -69,6 +73,8 @@ type cachedQuota struct {
 	refreshed                   chan struct{}
 	// waitDeadline is in the future if status is too old to be used without a wait for refreshed.
 	waitDeadline time.Time
+	// obsoleteDeadline is maxObsoleteTime after the first refresh for minRevision.
+	obsoleteDeadline time.Time
 	// isStatusOld is set until the end of a refresh that follows an idle period.
 	isStatusOld       bool
 	unreportedUploads map[ids.Hash]upload
@@ -88,7 +94,7 @@ func loadOrCreate[T any](values *sync.Map, tenant ids.Tenant) *T {
 	return typed
 }
 
-// getQuotaStatus returns the last known status. The first requests after an idle period wait briefly for a new one.
+// getQuotaStatus returns the last known status, or one that allows all if that is obsolete. The first requests after an idle period wait briefly for a new one.
 // If the old status is a refusal, they wait until the refresh ends, or fail with ctx.
 func (s *Service) getQuotaStatus(ctx context.Context, tenant ids.Tenant, isRefusal func(custody.QuotaStatus) bool) (custody.QuotaStatus, error) {
 	cached, now := loadOrCreate[cachedQuota](&s.cachedQuotas, tenant), time.Now()
@@ -109,7 +115,38 @@ func (s *Service) getQuotaStatus(ctx context.Context, tenant ids.Tenant, isRefus
 	}
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
+	if cached.isObsolete() {
+		return custody.QuotaStatus{}, nil
+	}
 	return cached.status, nil
+}
+
+// waitForNewQuota returns once the cached status is not obsolete, or fails with ctx.
+func (s *Service) waitForNewQuota(ctx context.Context, tenant ids.Tenant) error {
+	cached := loadOrCreate[cachedQuota](&s.cachedQuotas, tenant)
+	for isFirst := true; ; isFirst = false {
+		cached.mutex.Lock()
+		s.refreshIfDue(tenant, cached, time.Now())
+		refreshed, isObsolete := cached.refreshed, cached.isObsolete()
+		cached.mutex.Unlock()
+		if !isObsolete {
+			return nil
+		}
+		if !isFirst {
+			refreshed = nil // It may be closed already.
+		}
+		select {
+		case <-refreshed:
+		case <-time.After(obsoleteRetryDelay):
+		case <-ctx.Done():
+			return problem.Unavailablef(problem.ReasonTimeout, "the tenant's usage could not be compared with its new quota in time").WithNotApplied()
+		}
+	}
+}
+
+// isObsolete requires the lock.
+func (c *cachedQuota) isObsolete() bool {
+	return c.status.QuotaRevision < c.minRevision && time.Now().Before(c.obsoleteDeadline)
 }
 
 // peekQuota waits for no refresh. mayRefuseUploads is also true for a quota whose status is old.
@@ -131,11 +168,12 @@ func (s *Service) refreshIfDue(tenant ids.Tenant, cached *cachedQuota, now time.
 	if cached.mayHaveQuota() {
 		interval = s.getMeasureInterval()
 	}
-	if age < interval || s.options.CheckServing() != nil {
+	needsRetry := cached.isObsolete() && !cached.refreshEndTime.Before(cached.refreshTime) && now.Sub(cached.refreshEndTime) >= obsoleteRetryDelay
+	if age < interval && !needsRetry || s.options.CheckServing() != nil {
 		return
 	}
 	if cached.refreshTime.IsZero() && cached.status.QuotaRevision < cached.minRevision {
-		cached.waitDeadline = now.Add(maxNewQuotaWait)
+		cached.waitDeadline, cached.obsoleteDeadline = now.Add(maxNewQuotaWait), now.Add(maxObsoleteTime)
 	} else if cached.refreshTime.IsZero() || cached.mayHaveQuota() && age >= 2*interval {
 		cached.waitDeadline = now.Add(maxRefreshWait)
 	}

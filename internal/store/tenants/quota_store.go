@@ -36,6 +36,9 @@ type quotaStore struct {
 func (s *Service) EnforceQuotas(store storeapi.Store) storeapi.Store { return quotaStore{store, s} }
 
 func (s quotaStore) describeExcess(ctx context.Context, tenant ids.Tenant) (string, error) {
+	if err := s.service.waitForNewQuota(ctx, tenant); err != nil {
+		return "", err
+	}
 	status, err := s.service.getQuotaStatus(ctx, tenant, func(status custody.QuotaStatus) bool { return status.DescribeExcess() != "" })
 	return status.DescribeExcess(), err
 }

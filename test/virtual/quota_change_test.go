@@ -1,0 +1,35 @@
+package virtual
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/test/scenario"
+)
+
+// One of the nodes meters the tenant.
+func TestNewQuotaAppliesAtOnceBesideASlowNode(t *testing.T) {
+	for slowNode, healthyNode := range map[string]string{"a1": "a2", "a2": "a3", "a3": "a1"} {
+		t.Run(slowNode, func(t *testing.T) {
+			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+				id := s.WaitForSuccess("a", s.NewCreate(history.NewFile(5000))).EnvelopeID
+				s.InjectFaults("slow " + slowNode + " 400ms")
+				time.Sleep(5 * time.Second)
+				for _, quotaBytes := range []int64{1000, 0, 1000, 0} {
+					s.WaitForAnswer(healthyNode, s.NewCreate(history.NewFile(10)))
+					updateTenant(t, s, client.TenantUpdate{QuotaBytes: &quotaBytes})
+					require.True(t, s.SendOnce(healthyNode, s.NewUpload(history.NewFile(10))).IsSuccess())
+					create := s.WaitForAnswer(healthyNode, s.NewCreate(history.NewFile(10)))
+					require.Equal(t, quotaBytes > 0, create.Status == http.StatusForbidden, "%s", create)
+					require.True(t, s.SendOnce(healthyNode, s.NewAction(id, client.StepView, history.NewFile(10))).IsSuccess())
+				}
+				s.InjectFaults("resume " + slowNode)
+			}, scenario.WithoutCleanup, withOneShard)
+		})
+	}
+}
