@@ -11,7 +11,10 @@ What is restored has not changed. [HV2](merge-command-has-whole-chain.md) shorte
 
 **Tests.** `TestForwardedMergeOmitsTheCommonSteps`, `TestForwardedForkOmitsTheCommonSteps`, `TestForwardedMergeSendsAllStepsIfTheHomeLacksTheOmittedOnes` and `TestForwardedMergeOmitsNoStepBeforeClusterVersion4`.
 
-**Open.** The missing steps still cross in one message, so the stall remains if they alone take over 3 s. `TestForwardedMergeSendsManyMissingStepsInPieces` is expected to fail.
-Not tried: restoring them in pieces would let another step or source take a version between two pieces, and staging the pieces at the home needs a new transfer.
+**The missing steps** still crossed in one message, so the stall remained if they alone took over 3 s. From cluster version 6 the forwarding leader sends them in pieces of 256 KiB, one at a time.
+Each piece names the chain's last version, so between two the envelope is a partial chain: it answers 503, and no action takes a version. A request that times out is continued from the mirror's version. A restore from a backup takes the same path.
+The tests are `TestForwardedMergeSendsManyMissingStepsInPieces`, `TestEnvelopeIsPartialBetweenTwoPiecesOfAForwardedMerge` and `TestForwardedMergeEndsIfTheHomeHasAnotherStepThanAPiece`.
 
-**Cost.** One more round trip if the home lacks the omitted steps.
+A fork's branch is not split, because an operator could choose a prefix of it. Nor is a chain whose create has no receipt, because a repeat of its key would leave it partial.
+
+**Cost.** One round trip per piece, and one more if the home lacks the omitted steps.

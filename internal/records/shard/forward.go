@@ -142,8 +142,8 @@ func (f *forwarder) sendForwardBatch(waiters []suspension) {
 		forwarded.PinEpoch, forwarded.MayExistAtReceiver = 0, o.mayExistAtPeer
 		// Default reads may share the result of a forwarded read.
 		forwarded.SessionVersion, forwarded.IncludesRecord = 0, false
-		if o.MergeRequest.canOmitSteps() && !o.needsAllSteps {
-			forwarded.MergeRequest = f.machine.omitCommonSteps(o.key, o.MergeRequest)
+		if o.MergeRequest.canOmitSteps() {
+			forwarded.MergeRequest = f.machine.selectMergePiece(o)
 		}
 		switch {
 		case o.isMergeLookup:
@@ -199,8 +199,7 @@ func (f *forwarder) handleForwardResult(o *operation, result *Result) {
 	switch {
 	case result.NeedsRetry:
 		f.operations.parkOperation(o)
-	case result.MergeResult.GetNeedsAllSteps():
-		o.needsAllSteps = true
+	case o.mergeProgress.advance(result.MergeResult):
 		f.operations.evaluateOperation(o)
 	case result.Receipt == nil && result.Record == nil && result.Problem == nil && result.MergeResult == nil && result.Custody == nil:
 		o.isKeyFreeAtPeer = true

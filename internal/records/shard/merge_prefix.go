@@ -1,13 +1,62 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 )
 
 // A forwarded merge omits the steps that both sites have. The home's leader adds them before it evaluates
 // the request, and omits the steps of its own chain from the Raft command.
+
+// maxMergePieceSize bounds the steps of a forwarded extension, apart from its last one.
+const maxMergePieceSize = 256 << 10
+
+// mergeProgress describes the forwarding of one merge.
+type mergeProgress struct {
+	// needsAllSteps is set once the home has answered with MergeResult.NeedsAllSteps.
+	needsAllSteps bool
+	// sentVersion ends the pieces that the home has answered. pieceVersion ends the one in flight, and is 0 for the last.
+	sentVersion, pieceVersion uint32
+}
+
+// advance takes the home's result, which may be nil, and reports whether another request must follow.
+func (p *mergeProgress) advance(result *MergeResult) (hasNextRequest bool) {
+	switch {
+	case result.GetNeedsAllSteps():
+		// After a piece, this means that the home has not appended it. The caller then compares again.
+		hasNextRequest, p.needsAllSteps, result.NeedsAllSteps = p.sentVersion == 0, true, false
+	case result != nil && p.pieceVersion != 0:
+		hasNextRequest, p.sentVersion = true, p.pieceVersion
+	}
+	return hasNextRequest
+}
+
+// selectMergePiece returns the next request that forwards o. Between two pieces the envelope is a partial chain, which
+// only a merge extends. An unacknowledged create is not split, because a repeat of its key would leave it partial.
+func (m *machine) selectMergePiece(o *operation) *MergeRequest {
+	request, progress := o.MergeRequest, &o.mergeProgress
+	if progress.sentVersion > 0 {
+		request = omitSteps(request, progress.sentVersion)
+	} else if !progress.needsAllSteps {
+		request = m.omitCommonSteps(o.key, request)
+	}
+	size, canSplit := 0, request.Action == MergeAction_MERGE_ACTION_EXTEND && !request.IsCreateUnacknowledged && m.isVersionActive(clusterversion.CorrectedRules)
+	lastIndex := slices.IndexFunc(request.Steps, func(step []byte) bool {
+		size += len(step)
+		return size >= maxMergePieceSize
+	})
+	if progress.pieceVersion = 0; !canSplit || lastIndex < 0 || lastIndex == len(request.Steps)-1 {
+		return request
+	}
+	piece, last := cloneMessage(request), mustDecode[StoredStep](request.Steps[lastIndex])
+	last.Restoration = cmp.Or(last.Restoration, &Restoration{})
+	last.Restoration.ChainVersion = m.getChainVersion(o.key, mustDecode[StoredStep](request.Steps[len(request.Steps)-1]))
+	piece.Steps, progress.pieceVersion = append(piece.Steps[:lastIndex], mustEncode(last)), last.Step.Version
+	return piece
+}
 
 // canOmitSteps reports whether the action of r takes a chain. r may be nil.
 func (r *MergeRequest) canOmitSteps() bool {
@@ -19,13 +68,16 @@ func (m *machine) omitCommonSteps(key ids.EnvelopeKey, request *MergeRequest) *M
 	if !request.canOmitSteps() {
 		return request
 	}
-	hashes := getStepHashes(request.Steps)
-	count := m.histories.getHistory(key).countCommonSteps(hashes)
+	return omitSteps(request, m.histories.getHistory(key).countCommonSteps(getStepHashes(request.Steps)))
+}
+
+// omitSteps takes a request with the chain from version 1, and does not modify it.
+func omitSteps(request *MergeRequest, count uint32) *MergeRequest {
 	if count == 0 {
 		return request
 	}
 	shortened := cloneMessage(request)
-	shortened.Steps, shortened.OmittedStepCount, shortened.LastOmittedHash = shortened.Steps[count:], count, hashes[count-1]
+	shortened.Steps, shortened.OmittedStepCount, shortened.LastOmittedHash = shortened.Steps[count:], count, mustDecodeStep(request.Steps[count-1]).Hash
 	return shortened
 }
 

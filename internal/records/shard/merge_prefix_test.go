@@ -9,7 +9,6 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
-	"serafin.example/store/test/knownbug"
 )
 
 // forwardedMerge is a pair with envelope 0 at its home a, and a source that has two more steps.
@@ -133,7 +132,6 @@ func TestMergeCommandAppliesOnlyAfterItsOmittedSteps(t *testing.T) {
 }
 
 func TestForwardedMergeSendsManyMissingStepsInPieces(t *testing.T) {
-	knownbug.ExpectFailure(t, "HU1", "one request carries all missing steps")
 	f := newForwardedMerge(t, func(*MergeRequest) {})
 	f.addLargeSteps()
 	f.submitMerge(t, MergeAction_MERGE_ACTION_EXTEND)
@@ -141,4 +139,29 @@ func TestForwardedMergeSendsManyMissingStepsInPieces(t *testing.T) {
 	for _, request := range f.requests {
 		require.Less(t, request.SizeVT(), 2*maxExpressPieceSize, "one request carries all missing steps")
 	}
+}
+
+func TestEnvelopeIsPartialBetweenTwoPiecesOfAForwardedMerge(t *testing.T) {
+	var awaitedVersions []uint32
+	var f *forwardedMerge
+	f = newForwardedMerge(t, func(*MergeRequest) {
+		awaitedVersions = append(awaitedVersions, f.groups[ids.SiteA].replicas[0].machine.getAwaitedVersion(f.source.key))
+	})
+	f.addLargeSteps()
+	f.submitMerge(t, MergeAction_MERGE_ACTION_EXTEND)
+	require.Equal(t, []uint32{0, 43}, slices.Compact(awaitedVersions))
+	for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
+		require.Equal(t, f.source.getLastHash(), f.getHistory(site).getLastHash())
+		require.Zero(t, f.groups[site].replicas[0].machine.getAwaitedVersion(f.source.key))
+	}
+}
+
+func TestForwardedMergeEndsIfTheHomeHasAnotherStepThanAPiece(t *testing.T) {
+	f := newForwardedMerge(t, func(*MergeRequest) {})
+	f.addLargeSteps()
+	action := newLifecycleAppend(0, 1)
+	action.Request.RequestId[1]++
+	require.NotNil(t, f.submitCall(ids.SiteA, encodeWriteCall(action))[0].Receipt)
+	require.Len(t, f.submitMerge(t, MergeAction_MERGE_ACTION_EXTEND), 2)
+	require.EqualValues(t, 2, f.getHistory(ids.SiteA).getVersion())
 }
