@@ -78,12 +78,15 @@ machine per site loses it. They also omit two failed machines in a site of seven
 | An open envelope is read without the other site only if that cannot have a later step | 1, in both runs | `no_going_backwards` |
 | The witness grants a takeover only of a site that it has lost | 1 | `no_unauthorized_handoff` |
 
-Two further mutations were not detected, and are not in the script:
+These schedules did not detect two further mutations:
 
 | Removed rule | Seeds tried | Likely reason, not verified |
 | --- | --- | --- |
 | The commit log is synced before an acknowledgement | 70 | Within the fault model another replica or the other site has the write. Only a power loss of a site that ran alone would show it. |
 | A site commits the other's entry only when it holds the files | 13 | The home also waits for its own push of the file before it answers `two_site`. |
+
+Each now has a schedule of its own, and is in the script. Seed 1 of `TestPowerLossOfBothSitesAtRandomTimes` detects the first: every node refuses its disk, because writes below its stored progress are missing.
+Seed 2 of `TestSiteLossBehindAStalledFileChannelAtRandomTimes` detects the second, by `convergence` and `other_site_confirms`. Its first version healed the link as the site died, which delivered the held bytes and hid the mutation in six seeds.
 
 ## Time limits and moved tests
 

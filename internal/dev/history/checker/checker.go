@@ -34,6 +34,7 @@ var checks = []check{
 	{name: "single_site_durability", run: checkSingleSiteDurability},
 	{name: "exact_bytes", run: checkExactBytes},
 	{name: "files_kept", run: checkFilesKept},
+	{name: "files_stay_deleted", run: checkFilesStayDeleted},
 	{name: "listed_files_served", run: checkListedFilesServed, isTiming: true, needsFaults: true},
 	{name: "one_order", run: checkOneOrder},
 	{name: "fixed_seals", run: checkFixedSeals},

@@ -27,6 +27,13 @@ var legalHistories = []historyCase{
 		b.applyWrite("a", testID, b.newReplacement("p2", signature))
 		b.auditEnvelope()
 	}},
+	{"upload of a collected file", func(b *builder, _ *operation) {
+		b.uploadFile(uploadedHash)
+		b.now += 2 * testGracePeriod
+		setError(b.downloadFile(uploadedHash), client.CodeNotFound)
+		b.uploadFile(uploadedHash)
+		b.downloadFile(uploadedHash)
+	}},
 	{"purge after unanswered releases", releaseHoldsAndPurge},
 	{"list between a release and its condition", listHoldsAfterCondition},
 	{"refusal of an import in a cut", refuseImportInCut},

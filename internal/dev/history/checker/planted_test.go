@@ -87,6 +87,14 @@ var plantedBugs = map[string][]historyCase{
 			b.rejectAction(request, client.CodeFileNotFound)
 		}},
 	},
+	"files_stay_deleted": {
+		{"collected upload served again", func(b *builder, _ *operation) {
+			b.uploadFile(uploadedHash)
+			b.now += 2 * testGracePeriod
+			setError(b.downloadFile(uploadedHash), client.CodeNotFound)
+			b.downloadFile(uploadedHash)
+		}},
+	},
 	"listed_files_served": {
 		{"record before its file", func(b *builder, create *operation) {
 			b.runDuringFault(bulkHold, func() {
