@@ -258,3 +258,33 @@ func TestRebuiltSiteShowsAnEarlierPurgeUntilItsArchiveIsErased(t *testing.T) {
 		require.Empty(t, f.listBundles(store))
 	}, func(options *testcluster.Options) { options.ShardCount, options.EraseWithin = 2, erasureDeadline })
 }
+
+func TestRepeatsOfAPurgedBulkSendDoNotDelayTheErasure(t *testing.T) {
+	runErasureTest(t, 3, func(t *testing.T, f *erasureFixture) {
+		file := history.NewFile(scenario.SmallFileSize)
+		f.markers = append(f.markers, file.GetContent()[:32])
+		f.WaitForSuccess("a", f.NewUpload(file))
+		rows := f.Recorder.NewBulkRows(3, workload.NewParties(1), []history.File{file})
+		sendRows := func(ctx context.Context) []*history.Operation {
+			return f.Recorder.SendBulk(ctx, f.Recorder.PickTarget(testcluster.Tenant, "a1"), rows)
+		}
+		created := sendRows(t.Context())
+		time.Sleep(erasureGracePeriod)
+		defer f.RunInBackground(func(ctx context.Context) {
+			for clock.Sleep(ctx, 20*time.Millisecond) == nil {
+				sendRows(ctx)
+			}
+		})()
+		for _, row := range created {
+			f.WaitForSuccess("a", f.NewAction(row.EnvelopeID, client.StepVoid))
+			f.WaitForSuccess("a", f.NewPurge(row.EnvelopeID))
+		}
+		f.purgeEnvelope()
+		time.Sleep(erasureGracePeriod + erasureDeadline)
+		f.requireNoMarkers()
+		require.Equal(t, http.StatusNotFound, f.WaitForAnswer("b", f.NewDownload(file)).Status)
+		for _, row := range sendRows(t.Context()) {
+			require.Equal(t, client.CodePurged, row.Code, "%s", row)
+		}
+	})
+}

@@ -63,10 +63,39 @@ func (s *BulkSender) SendBulk(ctx context.Context, tenant ids.Tenant, bulk store
 	if err := s.envelopes.checkPeerAttempt(bulk.PeerAttempt); err != nil {
 		return err
 	}
-	pins, err := s.envelopes.pinFiles(ctx, tenant, bulk.Documents, nil)
-	if err != nil {
+	// The last row stands for all: it is in purgedKeys once every row of a request has got problem.Purged.
+	lastKey, purgedKeys := s.envelopes.newCreateKey(tenant, bulk.GetRow(bulk.RowCount-1), bulk.RowCount-1), s.envelopes.purgedKeys.getCache()
+	isKnownPurged, purgedCount := len(bulk.Documents) > 0 && purgedKeys.Contains(lastKey), 0
+	var pins pinResult
+	var err error
+	if isKnownPurged {
+		pins.missingHash = bulk.Documents[0].Sha256 // A pin would postpone the deletion of the documents.
+	} else if pins, err = s.envelopes.pinFiles(ctx, tenant, bulk.Documents, nil); err != nil {
 		return problem.MarkNotApplied(err)
 	}
+	// A row that needs the documents after all is repeated, and then takes the usual path.
+	checkUnpinned := func(err error) error {
+		if !isKnownPurged || !problem.HasCode(err, problem.FileNotFound) {
+			return err
+		}
+		purgedKeys.Remove(lastKey)
+		return problem.Unavailablef(problem.ReasonFileUnavailable, "the documents were not checked; repeat the request").WithNotApplied()
+	}
+	err = s.sendRows(ctx, tenant, bulk, pins, func(results []storeapi.RowResult) error {
+		for index, result := range results {
+			if results[index].Err = checkUnpinned(result.Err); problem.HasCode(result.Err, problem.Purged) {
+				purgedCount++
+			}
+		}
+		return emit(results)
+	})
+	if purgedCount == bulk.RowCount {
+		purgedKeys.Add(lastKey, struct{}{})
+	}
+	return checkUnpinned(err)
+}
+
+func (s *BulkSender) sendRows(ctx context.Context, tenant ids.Tenant, bulk storeapi.BulkSend, pins pinResult, emit func([]storeapi.RowResult) error) error {
 	// A site that loses its peer may have lost the client too, which then repeats the rows at the peer.
 	// A client that selects rows can resume, so it must show that it still reaches this site.
 	stopsWithoutPeer := bulk.SelectedRows != nil && !s.options.Liveness.IsPeerSiteGone()

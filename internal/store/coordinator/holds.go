@@ -84,6 +84,13 @@ func (s *EnvelopeService) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, 
 		return conflict
 	}
 	change := &custody.Policy{Restrictions: []*custody.Restriction{hold.NewRelease()}}
-	_, err = s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_JOIN, Change: change})
-	return err
+	if policy, err = s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_JOIN, Change: change}); err != nil {
+		return err
+	}
+	// A placement that has arrived since the read keeps the hold.
+	if conflict := policy.CheckRelease(policy.FindHold(name), seenRevision); conflict != nil {
+		conflict.IsPartlyApplied = true
+		return conflict
+	}
+	return nil
 }

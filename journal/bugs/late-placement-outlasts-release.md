@@ -1,0 +1,13 @@
+# JH3: a release answered 204 although a delayed placement kept the hold
+
+**Found by** an independent tester that checked recorded histories, a model. It is the rest of [HC1](abandoned-placement-revives-hold.md).
+
+**Symptom.** Both requests had `Serafin-Holds-Revision`. The delayed attempt of the placement arrived within about 15 ms after the release, both got 204, and the hold stayed, in 3 of 18 trials.
+
+**Cause.** The node compared the revision only with its first read. A placement between that read and the release's commit outlasts the release, as it must.
+
+**Fix.** The node compares the revision with the release's result too, and answers 409 if the hold is still active. The finder's script passes, with 0 of 18.
+
+**Test.** `TestConditionalReleaseFailsIfAPlacementOutlastsIt` fails without the fix.
+
+**Cost.** None.

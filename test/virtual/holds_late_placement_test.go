@@ -1,0 +1,48 @@
+package virtual
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
+)
+
+// A delayed attempt of a placement arrives at each offset around a conditional release.
+func TestConditionalReleaseFailsIfAPlacementOutlastsIt(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		ctx, id, target := t.Context(), s.CreateEnvelope("a"), s.Recorder.PickTarget(testcluster.Tenant, "a1")
+		httpClient, conflictCount := &http.Client{Transport: &http.Transport{DialContext: s.File.DialContext, DisableKeepAlives: true}}, 0
+		for offset := time.Duration(0); offset < 60*time.Millisecond; offset += time.Millisecond {
+			earlier := s.Recorder.ListHolds(ctx, target, id)
+			require.True(t, s.Recorder.PlaceHold(ctx, target, id, "case").IsSuccess())
+			condition := s.Recorder.ListHolds(ctx, target, id)
+			var placement sync.WaitGroup
+			placement.Go(func() {
+				time.Sleep(offset)
+				request, err := http.NewRequestWithContext(ctx, http.MethodPut, s.GetNode("a1").URL+"/v1/envelopes/"+id+"/holds/case", http.NoBody)
+				if assert.NoError(t, err) {
+					request.Header = http.Header{"Authorization": {"Bearer " + s.File.Tokens[testcluster.Tenant]}, "Serafin-Holds-Revision": {earlier.Holds.Revision}}
+					if response, err := httpClient.Do(request); assert.NoError(t, err) {
+						assert.NoError(t, response.Body.Close())
+					}
+				}
+			})
+			time.Sleep(5 * time.Millisecond)
+			release := s.Recorder.ReleaseHold(ctx, target, id, "case", condition)
+			placement.Wait()
+			isHeld := len(s.Recorder.ListHolds(ctx, target, id).Holds.Names) > 0
+			require.Equal(t, isHeld, release.Code == client.CodeVersionConflict, "offset %s: %s", offset, release)
+			if isHeld {
+				conflictCount++
+			}
+		}
+		require.Positive(t, conflictCount)
+	})
+}
