@@ -89,7 +89,7 @@ func shrinkGroups(record *MapRecord, site placement.Site, upNodes []ids.NodeID) 
 			}
 			rackCount, hostCount := topology.CountUsableDomains(others)
 			keepsDomains := hostCount >= siteHostCount && rackCount >= min(groupRackCount, siteRackCount)
-			return (site.IsEvicted(node) || areAllIn(nodes, site.Candidates)) && (keepsDomains || slices.Contains(site.HostLossAllowed, node) && countNodesIn(site.Candidates, nodes) == len(site.Candidates))
+			return (site.IsEvicted(node) || areAllIn(nodes, slices.Concat(site.Candidates, site.Unrouted))) && (keepsDomains || slices.Contains(site.HostLossAllowed, node) && countNodesIn(site.Candidates, nodes) == len(site.Candidates))
 		}, replicaCounts)
 		if index >= 0 {
 			replicaCounts[nodes[index]]--

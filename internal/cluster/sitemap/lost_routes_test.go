@@ -75,3 +75,17 @@ func TestFailedNodeIsReplacedOnItsHostWithALostRoute(t *testing.T) {
 	}
 	require.Zero(t, input.current.countShardReplicas()[5])
 }
+
+func TestGroupsShrinkToThreeBesideANodeWithALostRoute(t *testing.T) {
+	input := newRouteInput(7, 0)
+	input.current, input.lostRouteNodes = newHostedMap([]int{1, 2, 3, 1, 2, 3, 1}, nil), []ids.NodeID{3}
+	requireGroupSize(t, input.current, 5)
+	require.NoError(t, input.current.startDecommission(7, true))
+	for range 20 {
+		changeRaftGroups(input.current, input.getSite(), input.upNodes, true)
+		for _, group := range input.current.iterateGroups() {
+			group.State, group.Departing = GroupState_GROUP_STATE_STABLE, nil
+		}
+	}
+	requireGroupSize(t, input.current, 3)
+}
