@@ -12,3 +12,7 @@ An early 503 keeps the short limit: a transport error is just as retryable, and 
 **Test.** `TestPermanentRefusalReachesAClientWithASlowBody`, which fails without the fix for both statuses.
 
 **Cost.** Such a client keeps its connection as long as it keeps sending. The connection counts as idle for the connection limit.
+
+## JU5: 404 and 409
+
+An independent tester of the upgrade, a model, found the same over a quota, where a multipart action gets its envelope's 404 or 409 before its part is read. Both statuses now have the same rule, and the test covers them.

@@ -11,7 +11,7 @@ import (
 
 func TestPermanentRefusalReachesAClientWithASlowBody(t *testing.T) {
 	const bodyTimeout = 3 * time.Second
-	for _, status := range []int{http.StatusForbidden, http.StatusGone} {
+	for _, status := range []int{http.StatusForbidden, http.StatusNotFound, http.StatusConflict, http.StatusGone} {
 		t.Run(strconv.Itoa(status), func(t *testing.T) {
 			t.Parallel()
 			options := newOptions(func(exchange Exchange) { exchange.WriteHeader(status, 0) })

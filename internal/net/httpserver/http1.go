@@ -22,8 +22,8 @@ const readBufferSize = 8 << 10
 // maxEmptyLineBytes bounds the line breaks that an idle connection discards.
 const maxEmptyLineBytes = 16
 
-// refusalStatuses can answer a valid request before its body is read: for a quota, a purged envelope, and an overload.
-var refusalStatuses = []int{http.StatusForbidden, http.StatusGone, http.StatusTooManyRequests}
+// refusalStatuses can answer a valid request before its body is read: for a quota, an envelope that is unknown, terminal or purged, and an overload.
+var refusalStatuses = []int{http.StatusForbidden, http.StatusNotFound, http.StatusConflict, http.StatusGone, http.StatusTooManyRequests}
 
 // The states of a connection. Shutdown closes only an idle one.
 const (
