@@ -8,7 +8,7 @@
 
 **Fix.** While a removal waits for the audit, the leader's poll for tokens carries the id of a verification. Each live node then runs one pass of the scrub without its pauses, and restores or reports each damaged copy before it answers that it is done.
 A copy whose state stays unknown, as after EMFILE, holds the verification. Only an audit that began after all answers counts. A node that starts to wait gets a new verification, so reads for an earlier decommission prove nothing.
-A running node reports itself as removable once two replicas have read each file that it still holds. No cluster version is needed: a node of release 0.3 ignores the id and never answers that it is done, so the removal waits until the site's running nodes are upgraded.
+A running node reports itself as removable once two replicas have read each file that it still holds. No cluster version is needed: a node of release 0.3 ignores the id and never answers that it is done, so the leader [has it read its copies](dead-node-blocks-upgrade.md).
 
 **Rejected.** Verifying inside the audit's listings: a page ends at the slowest node's key, so the others' reads would be repeated, and one large file can exceed the call's timeout.
 Verifying only the groups that the node has held: the site map does not record them. Waiting for a running node's handoff: that cannot end while a replica is full or down.

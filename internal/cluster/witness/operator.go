@@ -51,7 +51,7 @@ func encodePresenceQuery(state FenceState) []byte {
 // ConfirmDisk relays `serafin witness confirm-disk`. Its errors are of type *problem.Error.
 func (c *Client) ConfirmDisk(ctx context.Context, isDiskNewest bool) error {
 	confirmation := &Confirmation{}
-	payload, _ := (&ConfirmationRequest{IsDiskNewest: isDiskNewest}).MarshalVT() // It cannot fail for this type.
+	payload, _ := (&ConfirmationRequest{IsDiskNewest: &isDiskNewest}).MarshalVT() // It cannot fail for this type.
 	if err := callForOperator(ctx, c.options.Transport, methodConfirmDisk, payload, confirmation.UnmarshalVT); err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func answerConfirmation(a *arbiter, request *transport.Request) ([]byte, error) 
 	if err := query.UnmarshalVT(request.Payload); err != nil {
 		return nil, fmt.Errorf("decode the confirmation of the disk: %w", err)
 	}
-	if a.mayBeRestored && !query.IsDiskNewest && a.ledger.GetTrust() == failover.TrustDisk {
+	if a.mayBeRestored && query.IsDiskNewest != nil && !*query.IsDiskNewest && a.ledger.GetTrust() == failover.TrustDisk {
 		return (&Confirmation{MayBeRestored: true}).MarshalVT()
 	}
 	trust := a.confirmDisk()

@@ -680,8 +680,8 @@ func (x *Confirmation) GetMayBeRestored() bool {
 
 type ConfirmationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The operator states that the machine was not restored from a copy.
-	IsDiskNewest  bool `protobuf:"varint,1,opt,name=is_disk_newest,json=isDiskNewest,proto3" json:"is_disk_newest,omitempty"`
+	// The operator states that the machine was not restored from a copy. It is absent from release 0.3, whose command is that statement.
+	IsDiskNewest  *bool `protobuf:"varint,1,opt,name=is_disk_newest,json=isDiskNewest,proto3,oneof" json:"is_disk_newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,8 +717,8 @@ func (*ConfirmationRequest) Descriptor() ([]byte, []int) {
 }
 
 func (x *ConfirmationRequest) GetIsDiskNewest() bool {
-	if x != nil {
-		return x.IsDiskNewest
+	if x != nil && x.IsDiskNewest != nil {
+		return *x.IsDiskNewest
 	}
 	return false
 }
@@ -1032,9 +1032,10 @@ const file_internal_cluster_witness_witness_proto_rawDesc = "" +
 	"is_settled\x18\x03 \x01(\bR\tisSettled\"L\n" +
 	"\fConfirmation\x12\x14\n" +
 	"\x05trust\x18\x01 \x01(\rR\x05trust\x12&\n" +
-	"\x0fmay_be_restored\x18\x02 \x01(\bR\rmayBeRestored\";\n" +
-	"\x13ConfirmationRequest\x12$\n" +
-	"\x0eis_disk_newest\x18\x01 \x01(\bR\fisDiskNewest\"\xa3\x02\n" +
+	"\x0fmay_be_restored\x18\x02 \x01(\bR\rmayBeRestored\"S\n" +
+	"\x13ConfirmationRequest\x12)\n" +
+	"\x0eis_disk_newest\x18\x01 \x01(\bH\x00R\fisDiskNewest\x88\x01\x01B\x11\n" +
+	"\x0f_is_disk_newest\"\xa3\x02\n" +
 	"\vLedgerState\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12)\n" +
 	"\x10baseline_counter\x18\x02 \x01(\x04R\x0fbaselineCounter\x12V\n" +
@@ -1115,6 +1116,7 @@ func file_internal_cluster_witness_witness_proto_init() {
 	if File_internal_cluster_witness_witness_proto != nil {
 		return
 	}
+	file_internal_cluster_witness_witness_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

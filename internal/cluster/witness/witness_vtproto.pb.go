@@ -647,9 +647,9 @@ func (m *ConfirmationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsDiskNewest {
+	if m.IsDiskNewest != nil {
 		i--
-		if m.IsDiskNewest {
+		if *m.IsDiskNewest {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1104,7 +1104,7 @@ func (m *ConfirmationRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.IsDiskNewest {
+	if m.IsDiskNewest != nil {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2591,7 +2591,8 @@ func (m *ConfirmationRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsDiskNewest = bool(v != 0)
+			b := bool(v != 0)
+			m.IsDiskNewest = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -112,7 +112,10 @@ type copyVerification struct {
 // CheckOwnCopies reports whether this node has read all of its copies since it first saw requestID, and has restored or reported
 // each damaged one. A new requestID starts that in the background, and replaces the previous one. requestID is not 0.
 func (r *Repairer) CheckOwnCopies(requestID uint64) (areVerified bool) {
-	state := &r.ownCopies
+	return r.checkVerification(&r.ownCopies, requestID, r.verifyOwnCopies)
+}
+
+func (r *Repairer) checkVerification(state *copyVerification, requestID uint64, verify func(context.Context) error) (isDone bool) {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if state.requestID == requestID {
@@ -124,7 +127,7 @@ func (r *Repairer) CheckOwnCopies(requestID uint64) (areVerified bool) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	isComplete := new(atomic.Bool)
 	state.requestID, state.cancel, state.isComplete = requestID, cancel, isComplete
-	if r.startTask(func(context.Context) { isComplete.Store(r.verifyOwnCopies(ctx) == nil) }) != nil {
+	if r.startTask(func(context.Context) { isComplete.Store(verify(ctx) == nil) }) != nil {
 		state.requestID = 0
 	}
 	return false

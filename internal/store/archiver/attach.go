@@ -227,7 +227,7 @@ func (s *Service) attachAutomatically(plan attachPlan) error {
 	defer cancel()
 	isChange := !proto.Equal(plan.previous, plan.next)
 	switch plan.former = s.findFormerArchive(ctx); {
-	case !plan.former.isKnown:
+	case !plan.former.isKnown && (s.hasGenerations() || plan.previous != nil):
 		return errShardsUnknown
 	case plan.former.ID != 0 && !isChange:
 		return errors.New("a shard is still being rebuilt")

@@ -55,6 +55,9 @@ func (p *attachPlan) selectIdentity(found sitearchive.Identity) error {
 	// Nothing distinguishes a copy under the attached name from a repeat of the command, which must succeed in a rebuild too.
 	mayBeMove := isMove || p.namesLocation && p.previous != nil && found.ID == p.previous.Id
 	switch {
+	case next.IsConfigured && !former.isKnown && p.marker != markerAttached:
+		// A shard's leader of release 0.3 never answers, so only the marker can show that this is the site's store.
+		return errShardsUnknown
 	case next.IsConfigured && p.previous == nil && former.ID != 0 && !former.IsConfigured && !isFormerCopy:
 		return fmt.Errorf("the site had archive %s, which may have left the configured location %s; run `serafin archive attach`", sitearchive.FormatID(former.ID), next.Location)
 	case next.IsConfigured && (p.previous == nil && p.marker == markerAbandoned || isMove && found.Generation < p.previous.Generation):
@@ -79,8 +82,8 @@ func (p *attachPlan) selectIdentity(found sitearchive.Identity) error {
 		return errShardsUnknown
 	case mayBeMove && canRaiseGeneration:
 		p.raiseGeneration()
-	case found.Generation == 0 && canRaiseGeneration:
-		// The programs below cluster version 6 did not read every bundle back.
+	case canRaiseGeneration && (found.Generation == 0 || p.previous != nil && p.previous.Generation == 0):
+		// The programs below cluster version 6 did not read every bundle back. An attempt that failed may have written a generation.
 		p.raiseGeneration()
 		next.ScrubRequestTimeUnixMicro = max(next.ScrubRequestTimeUnixMicro, p.now.UnixMicro())
 	}

@@ -34,3 +34,20 @@ func TestConfiguredArchiveWithoutAGenerationNeedsItsMarker(t *testing.T) {
 	plan.marker, plan.former = markerAbandoned, formerArchive{isKnown: true}
 	require.ErrorContains(t, plan.selectIdentity(sitearchive.Identity{ID: 1}), "has left the configured location")
 }
+
+func TestConfiguredArchiveNeedsItsMarkerWhileShardsAreUnknown(t *testing.T) {
+	for marker, expected := range map[configuredMarker]error{"": errShardsUnknown, markerAbandoned: errShardsUnknown, markerAttached: nil} {
+		plan := attachPlan{next: &sitemap.ArchiveAttachment{Location: "/configured", IsConfigured: true}, marker: marker}
+		require.ErrorIs(t, plan.selectIdentity(sitearchive.Identity{ID: 1}), expected)
+	}
+}
+
+// The leader that wrote the store's first generation has failed before it committed the attachment.
+func TestAdoptedFirstGenerationRequestsTheScrub(t *testing.T) {
+	plan := attachPlan{
+		previous: &sitemap.ArchiveAttachment{Id: 1, Location: "/archive"}, next: &sitemap.ArchiveAttachment{Id: 1, Location: "/archive"},
+		former: formerArchive{isKnown: true}, hasGenerations: true, now: time.UnixMicro(20),
+	}
+	require.NoError(t, plan.selectIdentity(sitearchive.Identity{ID: 1, Generation: 10}))
+	require.EqualValues(t, 20, plan.next.ScrubRequestTimeUnixMicro)
+}

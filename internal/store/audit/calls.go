@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/net/transport"
@@ -159,9 +160,21 @@ func (s *Service) fetchTokens(ctx context.Context, verificationID uint64) (token
 	replies, err := callLiveNodes[TokenReply](ctx, s, transport.MethodAuditGetToken, &TokenRequest{VerificationId: verificationID})
 	tokens, areCopiesVerified = tokenMap{}, true
 	for node, reply := range replies {
-		tokens[node], areCopiesVerified = reply.Token, areCopiesVerified && reply.AreCopiesVerified
+		isVerified := reply.AreCopiesVerified || verificationID != 0 && s.isOfEarlierRelease(ctx, node) && s.options.Files.Repairer.CheckCopiesOf(node, verificationID)
+		tokens[node], areCopiesVerified = reply.Token, areCopiesVerified && isVerified
 	}
 	return tokens, areCopiesVerified, err
+}
+
+// isOfEarlierRelease reports whether node is known to ignore TokenRequest.VerificationId.
+func (s *Service) isOfEarlierRelease(ctx context.Context, node ids.NodeID) bool {
+	if s.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	version, err := s.options.Transport.QuerySupportedVersion(ctx, node)
+	return err == nil && version < clusterversion.CorrectedRules
 }
 
 // listLiveNodes always includes this node.
