@@ -1,4 +1,4 @@
-# HP1, JH2: a new shown copy made the signed version unsignable
+# HP1, JH2, JU6: a new shown copy made the signed version unsignable
 
 **Found by** an independent tester of the fix of [HL2](reattached-file-changes-current-versions.md), a model. Release 0.3 has it too, unless another view comes between the view and the signature.
 
@@ -19,7 +19,7 @@ The history checker has the same rule. The finder's script passes in all three v
 ## A shown copy that is signed without `replaces`
 
 The first fix left this case: a view attaches bytes as `shown.pdf`, and a signature attaches them without `replaces`. They were known content, so they replaced nothing.
-After another view the next signer got a needless 409. Worse, as an independent tester of recorded histories, a model, also found (JH2): the original stayed current, so a signer of the original got 200 and dropped the first signature.
+After another view the next signer got a needless 409. Worse, as two independent testers, models, also found (JH2, JU6): the original stayed current, so a signer of the original got 200 and dropped the first signature.
 
 **Fix.** Content that only views have attached, under names that the create lacks and without a precondition, counts as new when any other file has it. The history checker has the same rule, with a planted error.
 
