@@ -28,7 +28,9 @@ func checkFilesStayDeleted(x *index, report reportFunc) {
 		file := tenantFile{o.Tenant, o.FileHash}
 		isContradicted := func(absence *operation) bool {
 			// A request without a final answer may store its files at any later time.
-			mayFollow := func(send *operation) bool { return send.Start <= o.End && (send.End >= absence.Start || send.IsRetryable()) }
+			mayFollow := func(send *operation) bool {
+				return send.Start <= o.End && (send.End >= absence.Start || send.IsRetryable())
+			}
 			return absence.End < o.Start && !slices.ContainsFunc(sends[file], mayFollow)
 		}
 		if position := slices.IndexFunc(absences[file], isContradicted); position >= 0 {
