@@ -59,7 +59,6 @@ func TestNodeWithASaturatedNetworkDelaysNoRequestForASecond(t *testing.T) {
 }
 
 func TestUploadsToASlowSiteGetNo429ForTheLink(t *testing.T) {
-	knownbug.ExpectFailure(t, "SX1", "the idle link counts as full")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		s.InjectFaults("slow b 300ms")
 		for range 3 {
@@ -94,7 +93,6 @@ func TestCatchUpDoesNotStarveLiveRequests(t *testing.T) {
 }
 
 func TestRebuiltSiteIsReadyOnlyOnceItCanServeItsRecords(t *testing.T) {
-	knownbug.ExpectFailure(t, "GE6", "a ready node refuses the read")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		id := s.CreateEnvelope("b")
 		// The held channel stands for a backlog of files that takes long to cross.
@@ -109,7 +107,6 @@ func TestRebuiltSiteIsReadyOnlyOnceItCanServeItsRecords(t *testing.T) {
 }
 
 func TestDocumentOfABulkSendCrossesTheLinkOnceInACatchUp(t *testing.T) {
-	knownbug.ExpectFailure(t, "GT7", "the document crosses several times")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		const documentSize = 4 << 20
 		s.InjectFaults("kill b")

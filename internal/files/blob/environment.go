@@ -18,13 +18,14 @@ type environment struct {
 	Coverage     *Coverage
 	SuspectFiles *SuspectFiles
 
-	options Options
-	self    ids.NodeID
-	links   *transfer.Links
-	groups  *groupTable
-	verdict verdictSignal
-	cleanup cleanupState
-	stalls  stallGuard
+	options        Options
+	self           ids.NodeID
+	links          *transfer.Links
+	groups         *groupTable
+	verdict        verdictSignal
+	cleanup        cleanupState
+	stalls         stallGuard
+	transferClaims transferClaimTable
 	// pendingUploads has the files of this node's uploads that may lack their third holder.
 	pendingUploads waiterTable
 

@@ -64,9 +64,19 @@ func (p *PeerReplicator) fetchHotCopy(ctx context.Context, file ids.FileInfo, st
 			return p.downloader.readLiveChunk(ctx, read)
 		}
 	}
-	return p.downloader.copyLargeFile(ctx, ids.FileInfo{Key: file.Key, Size: int64(first.answer)}, state.observeReads(source), func() transfer.Sink {
-		return p.quorum.openVerifiedSiteWrite(transport.ChannelBulk, file.Key)
-	})
+	file.Size = int64(first.answer)
+	copyFile := func() error {
+		return p.downloader.copyLargeFile(ctx, file, state.observeReads(source), func() transfer.Sink {
+			return p.quorum.openVerifiedSiteWrite(transport.ChannelBulk, file.Key)
+		})
+	}
+	if !isAtPeer {
+		return copyFile()
+	}
+	return p.runClaimedTransfer(ctx, state.newClaimedTransfer(ctx, file.Key, p.options.GetSiteNodes(), func() bool {
+		locations, err := p.quorum.runQuery(ctx, queryOptions{mode: modePin, keys: []ids.FileKey{file.Key}})
+		return err == nil && locations[0].isDurable()
+	}, copyFile))
 }
 
 // fetchFirstChunk publishes the first chunk in state, and stores it if it is the whole file.

@@ -98,6 +98,17 @@ func (f *flight) observeReads(read chunkSource) chunkSource {
 	}
 }
 
+// newClaimedTransfer counts the progress of another node's transfer as that of the flight.
+func (f *flight) newClaimedTransfer(ctx context.Context, key ids.FileKey, receivingNodes []ids.NodeID, isDurable func() bool, transferFile func() error) claimedTransfer {
+	return claimedTransfer{
+		key: claimKey{File: key}, receivingNodes: receivingNodes, getChunkCount: f.chunkCount.Load, isDurable: isDurable, transferFile: transferFile,
+		reportChunks: func(chunkCount int64) {
+			f.chunkCount.Add(chunkCount)
+			watchdog.ReportProgress(ctx)
+		},
+	}
+}
+
 // acquireBudget times out only if the flight has had no waiter for flightTimeout. It precedes the first byte, so nothing is lost then.
 func (f *flight) acquireBudget(ctx context.Context, budget *semaphore.Weighted, cost int64) error {
 	f.queuedContext.Store(&ctx)

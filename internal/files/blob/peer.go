@@ -131,9 +131,10 @@ func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file 
 		if isDurable, err := p.isDurableAtPeer(ctx, partner, file.Key); isDurable || err != nil {
 			return err
 		}
-		if budget = p.pushBudget; file.Size > pack.ChunkSize {
-			budget, cost = p.largePushSlots, 1
-		} else if !needsPermits {
+		if file.Size > pack.ChunkSize {
+			return p.pushLargeFile(ctx, partner, file, state, needsPermits)
+		}
+		if budget = p.pushBudget; !needsPermits {
 			budget = p.resendBudget
 		}
 		if err := state.acquireBudget(ctx, budget, cost); err != nil {
@@ -142,6 +143,19 @@ func (p *PeerReplicator) pushFile(ctx context.Context, partner ids.NodeID, file 
 	}
 	defer budget.Release(cost)
 	return watchdog.RunUntimed(ctx, func() error { return p.sendFile(ctx, partner, file, state, needsPermits) })
+}
+
+func (p *PeerReplicator) pushLargeFile(ctx context.Context, partner ids.NodeID, file ids.FileInfo, state *flight, needsPermits bool) error {
+	return p.runClaimedTransfer(ctx, state.newClaimedTransfer(ctx, file.Key, p.options.GetPeerNodes(), func() bool {
+		isDurable, _ := p.isDurableAtPeer(ctx, partner, file.Key) // The transfer meets the same failure.
+		return isDurable
+	}, func() error {
+		if err := state.acquireBudget(ctx, p.largePushSlots, 1); err != nil {
+			return err
+		}
+		defer p.largePushSlots.Release(1)
+		return watchdog.RunUntimed(ctx, func() error { return p.sendFile(ctx, partner, file, state, needsPermits) })
+	}))
 }
 
 func (p *PeerReplicator) sendFile(ctx context.Context, partner ids.NodeID, file ids.FileInfo, state *flight, needsPermits bool) error {

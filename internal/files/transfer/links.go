@@ -98,6 +98,7 @@ type link struct {
 	// writeProgressTime is the last write reply, or the moment when pendingWriteCount left 0.
 	writeProgressTime time.Time
 	writeLatency      time.Duration
+	transit           transitProbe
 	// lastStartTime is the start of the newest write, and isLastWritePending is true until that one ends.
 	lastStartTime      time.Time
 	isLastWritePending bool
@@ -174,6 +175,9 @@ func (l *Links) StartCall(message Message, done func([]byte, error), parts ...[]
 		}
 		done(reply, err)
 	}, parts, message.Body)
+	if message.IsWrite && message.Node.GetSite() != l.self.GetSite() {
+		l.probeTransit(message.Node, message.Channel, state)
+	}
 }
 
 func (k *link) recordWriteStart(byteCount int, channel transport.Channel) time.Time {
@@ -300,5 +304,5 @@ func (l *Links) IsCongested(node ids.NodeID) bool {
 // whole latency. Such a write may be lost, as at a fenced node, and only a further one renews writeLatency.
 func (k *link) hasSlowQueue(now time.Time) bool {
 	return k.writeLatency > maxWriteLatency && k.isLastWritePending && k.pendingWriteBytes >= minQueueBytes &&
-		min(now.Sub(k.writeProgressTime), now.Sub(k.lastStartTime)) < k.writeLatency
+		min(now.Sub(k.writeProgressTime), now.Sub(k.lastStartTime)) < k.writeLatency && !k.transit.showsFreeLink(now, k.writeLatency)
 }

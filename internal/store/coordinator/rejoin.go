@@ -42,7 +42,9 @@ func (a *StatusAggregator) hasRejoined() bool {
 	if peer == nil {
 		return a.options.Liveness.IsPeerSiteGone()
 	}
-	return !isTakeoverPending(a.collectSiteSummary(false), peer)
+	local := a.collectSiteSummary(false)
+	a.backlog.addSample(newBacklogSample(local, peer, a.options.ShardCount), time.Now())
+	return !isTakeoverPending(local, peer)
 }
 
 // isTakeoverPending also counts a shard that the peer has taken over and that has no local leader yet.

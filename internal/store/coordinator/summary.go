@@ -35,6 +35,7 @@ type StatusAggregator struct {
 	*siteView
 	statusCalls       singleflight.Group
 	rejoin            rejoinGuard
+	backlog           backlogGuard
 	isDrainOverridden atomic.Bool
 }
 
@@ -99,6 +100,15 @@ func (a *StatusAggregator) waitForStalledNodes() {
 
 // CheckReadiness implements storeapi.Store.
 func (a *StatusAggregator) CheckReadiness() error {
+	err := a.checkCanServe()
+	if owedBytes, isPeerPreferred := a.backlog.getState(); err == nil && isPeerPreferred && !a.options.Liveness.IsPeerSiteGone() {
+		return problem.Unavailablef(problem.ReasonStarting, "site %s lacks %d bytes of files, which site %s serves", a.site, owedBytes, a.site.GetPeer())
+	}
+	return err
+}
+
+// checkCanServe is CheckReadiness without the preference for the peer site.
+func (a *StatusAggregator) checkCanServe() error {
 	if a.isDraining() && !a.isDrainOverridden.Load() {
 		return problem.Unavailablef(problem.ReasonDraining, "site %s is draining", a.site)
 	}
@@ -215,7 +225,7 @@ func (a *StatusAggregator) serveNodeSummary(payload []byte) ([]byte, error) {
 	}
 	if a.isDraining() {
 		summary.DrainingCount, summary.UnreadyCount = 1, 1
-	} else if a.CheckReadiness() != nil {
+	} else if a.checkCanServe() != nil {
 		summary.UnreadyCount = 1
 	}
 	summary.SetLostFiles(a.options.Files.Losses.ListLostFiles())

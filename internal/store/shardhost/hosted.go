@@ -32,10 +32,10 @@ type hostedReplica struct {
 	batch      prefixedBatch
 	timer      *eventloop.Timer
 	references *referenceIndexState
-	// canServe is read by readiness checks on other goroutines.
-	canServe   atomic.Bool
-	isRetiring bool
-	anchor     shardAnchor
+	// canServe and owesFiles are read by readiness checks on other goroutines.
+	canServe, owesFiles atomic.Bool
+	isRetiring          bool
+	anchor              shardAnchor
 	// closed is closed by Close.
 	closed chan struct{}
 	// replyMutex serializes the peer's replies, which may arrive after Close.
@@ -57,6 +57,7 @@ func (r *hostedReplica) Restore() {
 	mustSucceed(err)
 	r.replica = replica
 	r.canServe.Store(replica.CanServe())
+	r.owesFiles.Store(replica.OwesFiles())
 	if replica.HasAllOwnSteps() {
 		r.host.options.Recovery.Evidence.AdoptOldRecord(r.shard)
 	}
@@ -83,6 +84,7 @@ func (r *hostedReplica) Flush() {
 		r.references.invalidateToken()
 	}
 	r.canServe.Store(r.replica.CanServe())
+	r.owesFiles.Store(r.replica.OwesFiles())
 }
 
 func (r *hostedReplica) Close() {

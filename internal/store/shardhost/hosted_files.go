@@ -2,6 +2,7 @@ package shardhost
 
 import (
 	"context"
+	"slices"
 
 	"serafin.example/store/internal/base/ids"
 )
@@ -17,6 +18,11 @@ func (r *hostedReplica) VerifyFiles(files []ids.FileInfo, done func(error)) {
 			return func() { done(err) }
 		})
 	})
+}
+
+// OwesFiles reports whether a replica on this node has an owed file.
+func (h *Host) OwesFiles() bool {
+	return slices.ContainsFunc(h.listReplicas(), func(hosted *hostedReplica) bool { return hosted.owesFiles.Load() })
 }
 
 func (r *hostedReplica) HasDoubtfulFiles() bool { return r.host.options.Files.SuspectFiles.HasAny() }
