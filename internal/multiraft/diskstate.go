@@ -124,5 +124,16 @@ func (h *Host) GetDiskCounter() (storeID, counter uint64) {
 	return state.StoreID, state.Counter
 }
 
+// RaiseDiskCounter starts a group commit without data, unless the Host is not running or is changing its groups. It does not block.
+func (h *Host) RaiseDiskCounter() {
+	if !h.mutex.TryLock() {
+		return
+	}
+	defer h.mutex.Unlock()
+	if h.isStarted && !h.isClosed {
+		h.writer.submit(&logWrite{barrier: make(chan struct{}), raisesCounter: true})
+	}
+}
+
 // GetDiskChanges returns a channel that is notified after each change of GetDiskState. It is for one receiver.
 func (h *Host) GetDiskChanges() <-chan struct{} { return h.disk.changes }

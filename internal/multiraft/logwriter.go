@@ -28,9 +28,11 @@ type logWrite struct {
 	isUrgent bool
 	// barrier is set instead of all other fields, and is closed once all earlier writes are durable.
 	barrier chan struct{}
+	// raisesCounter makes a barrier count as data.
+	raisesCounter bool
 }
 
-func (w *logWrite) hasData() bool { return len(w.entries) > 0 || w.hardState != nil }
+func (w *logWrite) hasData() bool { return len(w.entries) > 0 || w.hardState != nil || w.raisesCounter }
 
 // logWriter makes the writes of all groups durable in order, with one fsync for all that are queued.
 // The queue is bounded by Raft's flow control and by the state machines' limits on their proposals.

@@ -105,4 +105,22 @@ Such a list in the anchor files would narrow the case to machines that lose thos
 
 An anchor of `fa3a08f` has no stamp, so the restore of a snapshot from before the upgrade is trusted unless an observer that was not restored objects.
 
+### A second check of these arguments
+
+A model that did not write them has checked the table, and found that its third row claimed too much. The twin lost power *at the time of the copy*, so the two are equal only if nobody has heard the site since.
+But the observers compared only counters, and an idle node wrote nothing for up to an hour. A copy from any time in that hour passed, and a complete list lacked the envelope.
+
+**Fix.** A checked disk without writes now raises its counter within 60 s: `TestIdleSiteThatIsRestoredToLongBeforeItsCutNoticesItsLoss`. The same holds for both sites beside a witness that was not restored.
+It costs one small write and its publications per idle node and minute. An idle site that is restored whole now needs `--confirm-data-loss`, like a busy one.
+
+These cases remain.
+
+| Case | Why |
+| --- | --- |
+| The copy of an isolated site has the last write that another process has seen: it is from the last 100 ms before the cut, or from the last minute if the site was idle. | The twin of row 3. A shorter interval only narrows the minute. |
+| Every process that saw a later write is restored too, or has lost its disk. | No reachable process differs from one after a stop at the time of the copy. |
+| A lone site without the witness is restored with its memory, or its file systems are rolled back without a reboot. | The twin of row 4. |
+
+A list of envelopes at the witness helps in none of them, since the witness hears nothing in the first and last, and forgets in the second. A list in the anchor files is restored with them.
+
 Two tests of U3's restores without a trace are expected to fail: `TestRestoreOfAllProcessesRepeatsNoVersion` and `TestIsolatedSiteThatIsRestoredToBeforeItsCutNoticesItsLoss`.

@@ -26,3 +26,16 @@ The merge keeps the envelope and reports possible loss. Nothing is lost, and the
 
 **Tests.** `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate` runs both histories and requires equal states. `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` is expected to fail.
 Invariant 6 is unchanged, so a long search can still report this trace.
+
+## A second check
+
+A model that did not write the argument has checked it. It holds whenever no confirmation that lists the withdrawal has reached the peer.
+
+It does not cover a trace that the check replayed in the model: that confirmation arrives, and the disks are lost before the peer's mirror has committed the voided create. The create is restored there too.
+The peer's leader then differs from its twin, but only in memory, and normally for the one commit that records the create as voided. It is longer if the mirror waits for a file.
+
+| Option | Verdict on paper |
+| --- | --- |
+| Give no receipt for the winning create until the withdrawal is mirrored | It removes no duplicate. In the same schedules the peer detaches, keeps its create and acknowledges it, and the merge sees the same. |
+| Commit the withdrawn positions of a confirmation, and let the merge drop those creates | A position names no create, because a group on old disks uses it again. The merge could then delete the last copy of an acknowledged envelope. |
+| Send each withdrawn create's key and time with the confirmation, and commit those ahead of the mirror | Safe, and not built. It would shorten only the wait for a file to one commit, and leave the rest of the bug. |

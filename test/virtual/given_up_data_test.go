@@ -18,6 +18,7 @@ import (
 	"serafin.example/store/internal/recovery/merge"
 	"serafin.example/store/internal/server/adminapi"
 	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
 	"serafin.example/store/test/virtualcluster"
 )
 
@@ -108,4 +109,21 @@ func TestRebootedSiteTakesOverAnUnmirroredLogOnlyAfterAConfirmation(t *testing.T
 		s.ViewEnvelope("a", id)
 		require.True(t, hasLossFinding(t, s))
 	}, useOneShard)
+}
+
+func TestIdleSiteThatIsRestoredToLongBeforeItsCutNoticesItsLoss(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		s.CreateEnvelope("a")
+		time.Sleep(time.Minute)
+		s.InjectFaults("snapshot a")
+		time.Sleep(65 * time.Second)
+		s.InjectFaults("cut a witness", "cut a b")
+		time.Sleep(4 * time.Second) // Site a detaches.
+		s.CreateEnvelope("a")
+		s.InjectFaults("restore a", "heal", "start a")
+		time.Sleep(unaidedRecoveryTimeout)
+		page, err := s.NewUnrecordedClient("a").ListEnvelopes(t.Context(), client.ListQuery{})
+		require.NoError(t, err)
+		require.False(t, page.IsComplete, "a complete list lacks the second envelope")
+	}, useOneShard, scenario.WithoutCleanup, func(options *testcluster.Options) { options.GCInterval = config.DefaultGCInterval })
 }

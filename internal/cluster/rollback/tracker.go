@@ -22,6 +22,8 @@ type Disk interface {
 	// GetDiskCounter returns the disk's identity and the number of its durable writes.
 	GetDiskCounter() (storeID, counter uint64)
 	GetDiskChanges() <-chan struct{}
+	// RaiseDiskCounter starts a write without data.
+	RaiseDiskCounter()
 }
 
 // Options configures a Tracker.
@@ -127,6 +129,7 @@ func (t *Tracker) Start(disk Disk) error {
 	t.stop = stop
 	t.loops.Go(func() { t.runPublisher(ctx) })
 	t.loops.Go(func() { t.runSaver(ctx) })
+	t.loops.Go(func() { t.runIdleWriter(ctx) })
 	return nil
 }
 
