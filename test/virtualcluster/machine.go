@@ -24,6 +24,7 @@ type machine struct {
 	cluster       *Cluster
 	configuration config.Process
 	bootNumber    uint64
+	wallOffset    time.Duration
 	disk          *disk
 	// snapshot is nil until the first "snapshot" command.
 	snapshot *disk
@@ -73,7 +74,7 @@ func (m *machine) startProcess() error {
 }
 
 func (m *machine) newEnvironment(p *process) node.Environment {
-	ownDisk, bootNumber := m.disk, m.bootNumber
+	ownDisk, bootNumber, wallOffset := m.disk, m.bootNumber, m.wallOffset
 	return node.Environment{
 		Network: p.host,
 		FS:      ownDisk,
@@ -89,7 +90,7 @@ func (m *machine) newEnvironment(p *process) node.Environment {
 			}
 		},
 		ReadClocks: func() clock.Reading {
-			return clock.Reading{Monotonic: clock.ReadClock(), Boot: clock.ReadClock(), Wall: time.Duration(time.Now().UnixNano())}
+			return clock.Reading{Monotonic: clock.ReadClock(), Boot: clock.ReadClock(), Wall: time.Duration(time.Now().UnixNano()) + wallOffset}
 		},
 		ReadCPUTimes:    func() pacing.CPUTimes { return pacing.CPUTimes{} },
 		OpenObjectStore: m.cluster.openObjectStore,

@@ -68,8 +68,10 @@ func (p *pruner) runPrune(ctx context.Context, retention time.Duration) error {
 		return fmt.Errorf("nothing was pruned: %w", suggestRepair(problems))
 	}
 	if err == nil {
+		// No single wrong clock shortens the retention.
+		now := slices.MinFunc([]time.Time{cmp.Or(cluster.EarliestTime, cluster.Time), time.Now()}, time.Time.Compare)
 		_, err = p.visitEntries(ctx, "Pruning envelopes", Selection{}, p.Concurrency, func(ctx context.Context, entry repository.Entry) error {
-			return p.pruneEntry(ctx, entry, cluster.Time.Add(-retention))
+			return p.pruneEntry(ctx, entry, now.Add(-retention))
 		})
 	}
 	for _, step := range []func(context.Context) error{p.runDeletions, p.pruneHolds, p.pruneRoots, p.runDeletions} {

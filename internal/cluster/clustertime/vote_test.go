@@ -72,6 +72,8 @@ func (f *voteFixture) requireRounds(names string, expectedEarliest, expectedAgre
 			offset := time.Duration(agreed.UnixNano()) - f.now
 			require.True(f.t, isCertain, name)
 			require.Equal(f.t, []time.Duration{expectedEarliest, expectedAgreed, expectedLatest}, []time.Duration{max(offset-lag, -year), offset, offset + lead}, name)
+			latest, isUndisputed := c.ReadLatestTime()
+			require.Equal(f.t, []any{agreed.Add(-lag), agreed.Add(lead), expectedEarliest == expectedLatest}, []any{c.GetEarliestTime(), latest, isUndisputed}, name)
 		}
 	}
 }

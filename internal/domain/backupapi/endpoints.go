@@ -44,6 +44,8 @@ type Cluster struct {
 	SealKeys   jose.JSONWebKeySet `json:"seal_keys"`
 	// Time is that of the cluster's clock.
 	Time time.Time `json:"time"`
+	// EarliestTime precedes Time while another location disputes that. Release 0.3 omits it.
+	EarliestTime time.Time `json:"earliest_time,omitzero"`
 	// RestoringRepositoryID is empty unless a full restore is unfinished.
 	RestoringRepositoryID string `json:"restoring_repository_id,omitempty"`
 }

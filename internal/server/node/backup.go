@@ -14,7 +14,7 @@ func (n *node) getBackupRoutes() []api.Route {
 		DescribeCluster: func() backupapi.Cluster {
 			return backupapi.Cluster{
 				ID: n.process.ID, ShardCount: n.process.ShardCount, SealKeys: n.keys.GetSealKeys(), Time: n.clock.GuessTime().UTC(),
-				RestoringRepositoryID: n.keys.GetRestoringRepositoryID(),
+				EarliestTime: n.clock.GetEarliestTime().UTC(), RestoringRepositoryID: n.keys.GetRestoringRepositoryID(),
 			}
 		},
 	}

@@ -23,7 +23,7 @@ func (n *node) newEraser(store storeapi.Store, getDiagnostics func() *diagnostic
 	startTime := n.clock.GuessTime()
 	return erasure.New(erasure.Options{
 		Policy: policy, FS: n.environment.FS, ProgressPath: filepath.Join(n.dataDirectory, "erasure"),
-		Transport: n.transport, SiteMap: n.siteMap, Shards: n.shards, IsUp: n.liveness.IsUp, GetTime: n.clock.GuessTime,
+		Transport: n.transport, SiteMap: n.siteMap, Shards: n.shards, IsUp: n.liveness.IsUp, ReadTime: n.clock.ReadLatestTime,
 		IsSiteSettled: isSiteSettled,
 		OverdueFiles: gc.OverdueFinder{Packs: n.packs, Background: n.background, Options: gc.Options{
 			Transport: n.transport, Liveness: n.liveness, SiteMap: n.siteMap, ShardCount: n.process.ShardCount, GracePeriod: policy.GracePeriod,

@@ -70,7 +70,8 @@ type cleanupTracker struct {
 // observeRounds calls isSiteSettled only after the second round.
 func (t *cleanupTracker) observeRounds(now time.Time, roundCount uint64, gracePeriod time.Duration, isSiteSettled func() bool) {
 	switch {
-	case t.startTime.IsZero() || roundCount+roundsPerWait < t.awaitedRoundCount: // A recovered site map may count from an earlier value.
+	// A recovered site map may count from an earlier value, and the time may have been set back.
+	case t.startTime.IsZero() || roundCount+roundsPerWait < t.awaitedRoundCount || now.Before(t.startTime):
 		*t = cleanupTracker{cleanedBefore: t.cleanedBefore, startTime: now, awaitedRoundCount: roundCount + roundsPerWait}
 	case roundCount < t.awaitedRoundCount || now.Before(t.graceEndTime):
 	case t.graceEndTime.IsZero():

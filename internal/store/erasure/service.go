@@ -52,7 +52,8 @@ type Options struct {
 	SiteMap      *sitemap.Manager
 	Shards       *shardhost.Host
 	IsUp         func(ids.NodeID) bool
-	GetTime      func() time.Time
+	// ReadTime is clustertime.Clock.ReadLatestTime.
+	ReadTime func() (latest time.Time, isCertain bool)
 	// IsSiteSettled reports whether the sites are in sync, every replica of this site is current, and its archive is attached.
 	IsSiteSettled func(context.Context) bool
 	OverdueFiles  OverdueFiles
@@ -109,7 +110,10 @@ func (s *Service) Run(ctx context.Context) {
 	passes.Go(func() { s.runPasses(ctx) })
 	var tracker cleanupTracker
 	for s.waitForCheck(ctx) {
-		tracker.observeRounds(s.options.GetTime(), s.options.SiteMap.GetMap().GetCleanupRoundCount(), s.options.GracePeriod, func() bool { return s.options.IsSiteSettled(ctx) })
+		// A watermark by a wrong time would cover later purges.
+		if now, isCertain := s.options.ReadTime(); isCertain {
+			tracker.observeRounds(now, s.options.SiteMap.GetMap().GetCleanupRoundCount(), s.options.GracePeriod, func() bool { return s.options.IsSiteSettled(ctx) })
+		}
 		s.mutex.Lock()
 		s.cleanedBefore = tracker.cleanedBefore
 		s.mutex.Unlock()
@@ -135,7 +139,7 @@ func (s *Service) runPasses(ctx context.Context) {
 		s.mutex.Lock()
 		stored, cleanedBefore := s.progress, s.cleanedBefore
 		s.mutex.Unlock()
-		now := s.options.GetTime()
+		now, _ := s.options.ReadTime()
 		if !s.options.isPassDue(stored, cleanedBefore, now) || time.Now().Before(retryTime) {
 			continue
 		}
