@@ -44,7 +44,6 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 - The anchor file is sparse, so a full configuration volume can fail the first `RecordDetachment`.
 - A damaged replica on a node that is down during `acknowledge-loss` is deleted later, without the confirmation.
 - `recreateShard` drops the former voters if any replica of the peer says "declared destroyed", also a stale one.
-- A merge appends creates that were never acknowledged at any later time, so a row could open after a bulk void said `complete`.
 - Two live witnesses, as after a change of a DNS name, can both hear both sites. HM1's fix needs a node that has talked to both.
 - `declare-destroyed` also accepts, and does not print, lost files that the declaration did not cause.
 - A node that is restored with its memory reuses placement numbers, so a hold's `PUT` can get 204 and change nothing.

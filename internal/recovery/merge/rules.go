@@ -72,8 +72,9 @@ func DecideChain(chain shard.SourceChain, live *shard.Comparison, changes ShardC
 	}
 	isFork = len(live.LaterRequestIds) > 0
 	// isNeeded keeps a step that may be unacknowledged only if that harms nothing, since its client was told "may take effect".
+	// A row of a bulk send would stay open after a bulk void that has answered `complete`.
 	isNeeded := func(step *envelope.Step, finality shard.Finality) bool {
-		if !isFork && !live.HasOtherId || finality == shard.FinalityFinal {
+		if !isFork && !live.HasOtherId && (step.Version > 1 || !step.Request.GetIsBulk()) || finality == shard.FinalityFinal {
 			return finality != shard.FinalityVoided
 		}
 		return changes.mayBeAcknowledged(finality) && !isRepeated(step, live)

@@ -27,6 +27,8 @@ func TestDecideChain(t *testing.T) {
 	salvaged, withdrawn := newChain(shard.FinalityUnlessVoided), &shard.Comparison{HasOtherId: true, IsCreateVoided: true}
 	unserved := newChain(final)
 	unserved.IsCreateUnserved = true
+	row := newChain(tentative)
+	row.Branch[0].Step.Request.IsBulk = true
 	prefix := &shard.Comparison{CommonVersion: 1, StoredVersion: 1}
 	differing := &shard.Comparison{CommonVersion: 1, StoredVersion: 1, LaterRequestIds: [][]byte{newRequestID(9)}}
 	repeated := &shard.Comparison{CommonVersion: 1, StoredVersion: 1, LaterRequestIds: [][]byte{newRequestID(9), newRequestID(2)}}
@@ -40,6 +42,8 @@ func TestDecideChain(t *testing.T) {
 		"live is longer":                    {newChain(final), differing, withLoss, 0, false},
 		"source is longer":                  {newChain(final, final, tentative), prefix, unchanged, 3, false},
 		"unknown envelope":                  {newChain(tentative), &shard.Comparison{}, withLoss, 1, false},
+		"row was never acknowledged":        {row, &shard.Comparison{}, replaced, 0, false},
+		"row may have been acknowledged":    {row, &shard.Comparison{}, withLoss, 1, false},
 		"purged envelope":                   {newChain(final, final), &shard.Comparison{IsPurged: true}, withLoss, 0, false},
 		"voided step":                       {newChain(final, voided), prefix, withLoss, 0, false},
 		"final step differs":                {newChain(final, final, tentative), differing, unchanged, 2, true},
