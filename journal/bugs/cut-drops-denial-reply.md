@@ -8,7 +8,7 @@ although no request had `Serafin-Tried-Other-Site`. The send finished after the 
 **Cause.** Row 0 is from site b, so the other rows are [in doubt](../../docs/protocol.md#denials) at site a. Site a denies each key and asks site b, which denies it too. Only that reply lets site a override its own denial.
 If the cut drops it, each site holds a denial and waits for the other. The simulation confirms this sequence. The denials of the tester's cluster were not inspected.
 
-A sweep in the simulation, which is not committed, cut the link at 12 times, 7.5 ms apart, with 10 seeds each and a round trip of 30 ms. Bulk rows and single creates gave the same counts.
+A sweep in the simulation cut the link at 12 times, 7.5 ms apart, with 10 seeds each and a round trip of 30 ms. Bulk rows and single creates gave the same counts.
 
 | First request | Runs of 120 in which both sites refused the key 1 min into the cut |
 | --- | --- |
@@ -16,15 +16,15 @@ A sweep in the simulation, which is not committed, cut the link at 12 times, 7.5
 | At site b, key in doubt | 0 |
 | At either site, key not in doubt | 0 |
 
-**State.** Open. No fix was tried, because there was no time to model a change of the protocol and test it independently. A safe fix is probably possible. These options come from reading the code:
+**Fix.** Site a forwards a create in doubt, as site b always did, so only one site holds a denial. It asks for site b's denial only if that site has returned the create, is draining, or may hold abandoned creates. Nodes of release 0.3 serve such a forwarded create too.
 
-| Option | Assessment |
+| Rejected option | Reason |
 | --- | --- |
 | One site ignores its denial in a cut | Unsafe. Site a cannot tell a lost reply from a lost lookup, after which site b creates the key. Site b cannot tell a lost reply from a delivered one, after which site a creates it. |
-| Site a forwards the create, as site b does, and asks for a denial only if site b has one already | The most promising, since the sweep found no refusal in the direction that forwards. The rules for merges and abandoned creates depend on which site overrides a denial, and `internal/model` has no denials. |
 | The witness assigns such keys to one site | It needs new state at the witness and the sites, and does not help while the witness is down. |
 
-**Test.** `TestRowIsAcceptedInACutThatDropsTheDenialReply` is marked as expected to fail. It fails on all 10 seeds, after it has found both denials, and one envelope after the cut.
-`TestRowIsAcceptedAtOneSiteInACutThatDropsNoDenialReply` cuts one message earlier or later, and passes.
+**What remains.** Both sites refuse a key in a cut if each was told that the other may have it, or if the cut drops the reply in one of the three cases above.
 
-**Cost.** None: no production code changed.
+**Cost.** Such a create, and each row of a send that began at site b, now has its home at site b.
+
+**Tests.** `TestRowIsAcceptedInACutThatDropsTheDenialReply` is now the sweep, since its earlier form waited for a denial that site b no longer makes. `TestKeyThatBothSitesHaveDeniedIsCreatedOnceTheyMeet`, `TestKeyInDoubtIsDeniedAndCreatedAtTheOtherSite`.

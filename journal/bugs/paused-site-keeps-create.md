@@ -33,13 +33,27 @@ At a site that was taken over, a new key that waits at the `Detach` gets one 503
 
 **Rejected.** A site could abandon its creates after any pause that it has measured. A starved machine would then refuse creates in flight at a plain cut until it heals.
 
-**Still open.** The creates are still kept in these cases, and the change feed reports the duplicates:
+## A pause after the query
 
-- The pause begins between the query and the response to the client. `TestCreateAtASitePausedAsItDetachesMakesOneEnvelope` is expected to fail. A second query would shorten that window, but the origin can be paused after any decision to keep.
-- The resumed site gets no answer from the witness.
-- Its mirror is still open from an earlier outage. The witness's answer does not show whether the site has already ingested that takeover.
+This entry argued that no fix exists, because the origin can be paused after any decision to keep. A model that had not written the argument checked it. It fails while the witness answers:
+the grant of a `Detach` excludes every later takeover, so a decision that rests on the grant cannot become outdated. It also covers the site whose mirror is still open from an earlier outage.
 
-A request that reaches its shard only after the `Detach`, as through a proxy that keeps its connection open, counts as a new key.
+**Fix.** The leader that proposes a `Detach` which keeps creates answers no create, reports no kept position and ingests nothing until the witness has answered its request for the grant.
+If a takeover bars the grant, it abandons the creates by a second command, which nobody can tell from a `Detach` that did so. That command needs cluster version 6. The models have no such step; only the simulation covers it.
+
+**Cost.** The creates in flight at a cut are answered one more round trip to the witness later.
+
+**Test.** `TestCreateAtASitePausedAsItDetachesMakesOneEnvelope` pauses the site at nine times from its verdict to its grant, and heals the link before or after it resumes.
+
+## What remains
+
+A key still makes two envelopes, which the feed [reports](duplicate-unreported-after-site-change.md), in these cases:
+
+| Case | Why |
+| --- | --- |
+| The first site reaches neither the other site nor a witness that knows of the takeover. | It sees the same as in a cut while the witness is down. There the other site cannot take over and refuses the repeat, so the first must accept it. A measured pause is no evidence, because that cut can follow a pause too. The second site sees the same as after the loss of the first, and must accept unless the repeat is `strict`. |
+| The request reaches its shard only after the `Detach`, as through a proxy that keeps its connection open. | It looks like a new key, which a site in a cut must accept. |
+| The site is paused between the query and the grant, and the shard then changes its leader. | The new leader cannot know whether the old one has answered. A replicated state "undecided" would close this. It was not built, because an old disk could then void an acknowledged create. |
 
 ## TN3: a witness that has lost its disk
 
@@ -48,3 +62,4 @@ A request that reaches its shard only after the `Detach`, as through a proxy tha
 **Cause.** No running process knows of the takeover, so this is the case of a silent witness. `TestCreateAtAPausedSiteMakesOneEnvelopeAfterTheWitnessLostItsDisk` is expected to fail.
 
 **Not fixable** without refusing the creates in flight at every plain cut in which the witness has no state. Those must be accepted.
+A model that had not written this argument checked it, and it holds: no process that site a reaches differs from a run without the takeover, and in that run site b refuses the repeats.

@@ -154,7 +154,7 @@ func TestRestoreOfAllProcessesRepeatsNoVersion(t *testing.T) {
 }
 
 func TestCreateInFlightBesideAnImportIsAcceptedByAnIsolatedSite(t *testing.T) {
-	runScenario := func(t *testing.T, importCount int) {
+	runScenario := func(t *testing.T, importCount int, createDelay time.Duration) {
 		scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 			s.CreateEnvelope("a")
 			ctx, cancel := context.WithTimeout(t.Context(), unaidedRecoveryTimeout)
@@ -164,21 +164,23 @@ func TestCreateInFlightBesideAnImportIsAcceptedByAnIsolatedSite(t *testing.T) {
 			api := s.NewSiteClient("a")
 			s.InjectFaults("hold bulk")
 			for range importCount {
-				imports.Go(func() { _, _ = api.ImportEnvelope(ctx, newImportRequest("1", client.StatusCompleted)) }) // An import may wait for the end of the cut.
+				imports.Go(func() {
+					time.Sleep(50 * time.Millisecond)
+					_, _ = api.ImportEnvelope(ctx, newImportRequest("1", client.StatusCompleted)) // An import may wait for the end of the cut.
+				})
 			}
+			time.Sleep(createDelay)
 			create := s.NewCreate(history.NewFile(scenario.SmallFileSize))
 			firstAttempt := startAttempt(s, "a", create)
-			time.Sleep(200 * time.Millisecond) // The steps are in the log, and their files have not crossed.
+			time.Sleep(200 * time.Millisecond) // The steps are in the log or its queue, and their files have not crossed.
 			s.InjectFaults("cut a b", "cut a witness")
 			<-firstAttempt
 			requireUnaidedSuccess(t, s, "a", create)
 		}, useOneShard)
 	}
-	t.Run("without an import", func(t *testing.T) { runScenario(t, 0) })
-	t.Run("with an import", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "NI3", "the request is still refused")
-		runScenario(t, 1)
-	})
+	t.Run("without an import", func(t *testing.T) { runScenario(t, 0, 0) })
+	t.Run("before an import", func(t *testing.T) { runScenario(t, 1, 0) })
+	t.Run("after an import", func(t *testing.T) { runScenario(t, 1, 100*time.Millisecond) })
 }
 
 func TestRecoveredStepIsDeliveredOnceInAChainOfCursors(t *testing.T) {

@@ -18,14 +18,15 @@ func newCreateCall(origin ids.Site) (*Call, ids.CreateKey) {
 	return mustDecode[Call](encodeWriteCall(create)), key.GetCreateKey()
 }
 
-func TestKeyInDoubtIsCreatedAtSiteAOnceSiteBHasDeniedIt(t *testing.T) {
+func TestKeyInDoubtIsDeniedAndCreatedAtTheOtherSite(t *testing.T) {
 	for site := range ids.Site(2) {
 		pair := newSitePair(t)
 		call, key := newCreateCall(site.GetPeer())
 		receipt := pair.submitCall(site, mustEncode(call))[0].Receipt
 		require.True(t, receipt.GetIsTwoSite())
-		require.EqualValues(t, ids.SiteA, receipt.Origin)
-		require.True(t, pair.groups[ids.SiteB].replicas[0].machine.isDenied(key))
+		require.EqualValues(t, site.GetPeer(), receipt.Origin)
+		require.True(t, pair.groups[site].replicas[0].machine.isDenied(key))
+		require.False(t, pair.groups[site.GetPeer()].replicas[0].machine.isDenied(key))
 		require.Empty(t, pair.groups[site].replicas[0].leader.forwarder.mirrorWatchers)
 	}
 }

@@ -12,4 +12,7 @@ type operationEvaluator struct {
 	express     *expressReplicator
 	readPacer   readPacer
 	filesAtPeer fileCache
+
+	// createTurn is nil before the first create.
+	createTurn *createTurn
 }

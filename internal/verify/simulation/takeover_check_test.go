@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -67,8 +68,9 @@ func TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes(t *testing.T) {
 	}
 }
 
-// repeatCreateOfPausedSite pauses home as it detaches, and returns the envelope of the repeat at away once the sites have converged.
-func (w scriptedWorld) repeatCreateOfPausedSite(t *testing.T) ids.EnvelopeKey {
+// repeatCreateOfPausedSite pauses home at pauseDelay after its verdict, and returns the envelope of the repeat at away once
+// the sites have converged. isAccepted is false if home had its grant before the pause.
+func (w scriptedWorld) repeatCreateOfPausedSite(pauseDelay, cutDuration time.Duration) (key ids.EnvelopeKey, isAccepted bool) {
 	create := w.workload.newCreateWithoutFiles()
 	create.request.IdempotencyKey = "key"
 	w.workload.sendWrite(w.home, create)
@@ -76,36 +78,39 @@ func (w scriptedWorld) repeatCreateOfPausedSite(t *testing.T) ids.EnvelopeKey {
 	for !w.home.group.findLeader().isPeerGone {
 		w.advanceTime(time.Millisecond)
 	}
-	// The witness answers the query of home before the takeover, and home reads that answer after it.
-	w.advanceTime(witnessDelay)
+	w.advanceTime(pauseDelay)
 	w.home.pauseSiteFor(2500 * time.Millisecond)
-	w.away.waitForProtocol("takeover", (*crosssite.State).GetIsSkipping)
 	receipt := w.awaitResult(w.startCreate(w.away, create, w.home.id)).Receipt
-	require.NotNil(t, receipt)
-	w.advanceTime(2 * operationTimeout)
+	w.advanceTime(cutDuration)
 	cutLink(w.home, 0)
 	w.awaitConvergence()
-	return receipt.GetEnvelopeKey(create.key)
-}
-
-func TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites(t *testing.T) {
-	runScript(t, func(t *testing.T, w scriptedWorld) {
-		key := w.repeatCreateOfPausedSite(t)
-		require.NotEmpty(t, w.home.getView().readEnvelope(key).steps)
-		// Most seeds make a second envelope.
-		duplicateAtHome, _ := w.home.getView().findDuplicate(key)
-		duplicateAway, _ := w.away.getView().findDuplicate(key)
-		require.Equal(t, duplicateAtHome, duplicateAway)
-	})
+	if receipt == nil {
+		return key, false
+	}
+	return receipt.GetEnvelopeKey(create.key), true
 }
 
 func TestCreateAtASitePausedAsItDetachesMakesOneEnvelope(t *testing.T) {
-	knownbug.ExpectFailure(t, "AV3", "the key has a second envelope")
-	runScript(t, func(t *testing.T, w scriptedWorld) {
-		key := w.repeatCreateOfPausedSite(t)
-		_, hasDuplicate := w.away.getView().findDuplicate(key)
-		require.False(t, hasDuplicate, "the key has a second envelope")
-	})
+	acceptedCount := 0
+	for pauseDelay := time.Duration(0); pauseDelay <= 4*witnessDelay; pauseDelay += witnessDelay / 2 {
+		for _, cutDuration := range []time.Duration{0, 2 * operationTimeout} {
+			t.Run(fmt.Sprint("pause after ", pauseDelay, ", cut for ", cutDuration), func(t *testing.T) {
+				runScript(t, func(t *testing.T, w scriptedWorld) {
+					key, isAccepted := w.repeatCreateOfPausedSite(pauseDelay, cutDuration)
+					if !isAccepted {
+						return
+					}
+					acceptedCount++
+					for _, s := range w.sites {
+						require.NotEmpty(t, s.getView().readEnvelope(key).steps)
+						_, hasDuplicate := s.getView().findDuplicate(key)
+						require.False(t, hasDuplicate, "the key has a second envelope")
+					}
+				})
+			})
+		}
+	}
+	require.Positive(t, acceptedCount)
 }
 
 func TestCreateAtAPausedSiteMakesOneEnvelopeAfterTheWitnessLostItsDisk(t *testing.T) {

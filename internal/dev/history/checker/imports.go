@@ -29,15 +29,3 @@ func checkOneEnvelopePerImport(x *index, report reportFunc) {
 		}
 	}
 }
-
-// mayWaitForImportRule reports whether the rules that keep an import unique can explain the 503 of the create or import o.
-func (x *index) mayWaitForImportRule(o *operation) bool {
-	if o.IsImport() {
-		return overlapsAny(o.Interval, x.listCutOffs(o.Site), 0)
-	}
-	// A create that was in flight together with an import when its site detached needs a grant.
-	first := x.createGroups[createKey{o.Tenant, o.Request.GetKeyOrID(), o.Request.RowNumber}][0]
-	return first != o && overlapsAny(o.Interval, x.listGrantOutages(o.Site), 0) && slices.ContainsFunc(x.Operations, func(other *operation) bool {
-		return other.IsImport() && other.Site == o.Site && other.IsRetryable() && other.MayHaveApplied() && other.Overlaps(first.Interval)
-	})
-}
