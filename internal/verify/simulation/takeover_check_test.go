@@ -115,6 +115,19 @@ func TestCreateAtASitePausedAsItDetachesMakesOneEnvelope(t *testing.T) {
 
 func TestCreateAtAPausedSiteMakesOneEnvelopeAfterTheWitnessLostItsDisk(t *testing.T) {
 	knownbug.ExpectFailure(t, "TN3", "the key has a second envelope")
+	checkCreateAtAPausedSite(t, func(w scriptedWorld) {
+		w.away.pauseSiteFor(2 * operationTimeout)
+		w.witness.restartWitness(time.Millisecond, true)
+	})
+}
+
+func TestCreateAtAPausedSiteMakesOneEnvelopeWithoutTheWitness(t *testing.T) {
+	knownbug.ExpectFailure(t, "AV3", "the key has a second envelope")
+	checkCreateAtAPausedSite(t, func(w scriptedWorld) { w.witness.restartWitness(2*operationTimeout, false) })
+}
+
+// checkCreateAtAPausedSite calls injectFault after the other site has accepted the repeat, and before the pause ends.
+func checkCreateAtAPausedSite(t *testing.T, injectFault func(scriptedWorld)) {
 	runScript(t, func(t *testing.T, w scriptedWorld) {
 		create := w.workload.newCreateWithoutFiles()
 		create.request.IdempotencyKey = "key"
@@ -126,8 +139,7 @@ func TestCreateAtAPausedSiteMakesOneEnvelopeAfterTheWitnessLostItsDisk(t *testin
 		w.away.waitForProtocol("takeover", (*crosssite.State).GetIsSkipping)
 		receipt := w.awaitResult(w.startCreate(w.away, create, w.home.id)).Receipt
 		require.NotNil(t, receipt)
-		w.away.pauseSiteFor(2 * operationTimeout)
-		w.witness.restartWitness(time.Millisecond, true)
+		injectFault(w)
 		w.advanceTime(2 * operationTimeout)
 		cutLink(w.home, 0)
 		w.awaitConvergence()

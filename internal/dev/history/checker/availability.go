@@ -29,7 +29,7 @@ func checkCreatesAccepted(x *index, report reportFunc) {
 			continue
 		}
 		isHeld := overlapsAny(o.Interval, x.listIntervals(history.HoldBulk), 0)
-		if !isHeld && x.isSettled(o.Target, o.Interval) && (o.Kind == history.Upload || x.hasFilesAtSite(o) && !(o.IsImport() && overlapsAny(o.Interval, x.listCutOffs(o.Site), 0))) {
+		if !isHeld && x.isSettled(o.Target, o.Interval) && (o.Kind == history.Upload || x.hasFilesAtSite(o) && (!o.IsImport() || !overlapsAny(o.Interval, x.listCutOffs(o.Site), 0))) {
 			report("%s", o)
 		}
 	}
