@@ -74,6 +74,17 @@ Node a3 proves nothing in Z14, since a1 and a2 commit without it. Z12 would need
 The refusal of creates at site a in Z14 is not forced by the evidence. Its unconfirmed group exchanges nothing with site b, which therefore creates without asking for denials, so creating at both would make duplicates.
 Forwarding from an unconfirmed group would be safe with a denial per key. It was not built: it is a new path for a double fault in which clients already create at site b.
 
+## A second attempt at Z12 to Z14
+
+A model that did not write the arguments above checked them, and found no gap in the two twins. It then tried the remaining options.
+
+| Bug | Option | Result |
+| --- | --- | --- |
+| Z13 | The returning site denies each key, and forwards the create | Built, and removed. Z13's test passed 4 of 4 runs. But the envelope's home is then the site with the backlog, and nobody can take it over if that site fails. `TestEnvelopeOfAReturningSiteIsSignedAfterTheOtherSiteFailsInTheCatchUp` passes today, and failed 5 of 5 runs. |
+| Z13 | Creates wait until the `Takeover` has arrived | Built, and removed. The test passed 3 of 3 runs, because the site accepts no create until its backlog of records has crossed. |
+| Z12 | The witness acknowledges the first step of each envelope under a grant | On paper. The site would stop signing whenever it loses the witness during an outage, and its private envelopes would still wait. |
+| Z14 | The unconfirmed group forwards a create, or gets a denial and creates it itself | On paper. Either keeps one envelope per key. But an unconfirmed group confirms nothing, so the receipt would say `single_site` while both sites run. The open envelopes would still wait. |
+
 ## Tests of what still waits
 
 These are expected to fail: `TestPowerCutOfALoneSiteThatWroteNothingNeedsNoOperator` (Z12), `TestPowerCutDuringALongCatchUpNeedsNoOperator` (Z13) and `TestPowerCutOfTwoNodesWithoutTheWitnessBlocksNothing` (Z14).

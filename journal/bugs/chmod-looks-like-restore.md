@@ -9,6 +9,14 @@ After a graceful stop they answered 503 until site b returned. Nothing was lost.
 
 **Why it stays open.** `cp -a` over the existing file restores its content and modification time, and keeps its inode. The change time is then the only trace, and a `chmod` that changes no mode leaves exactly the same one.
 So a comparison with the modification time, or with a stored mode and owner, would trust a restored site, which can seal an envelope twice. The case `overwritten with its times` of `TestStampDetectsARestore` guards that.
-A second record outside the configuration directory could tell the two apart, but needs a new writable path that outlives the process and is never restored. That was not built.
+
+A second model looked for another trace, with the shell's tools and without changing the program.
+
+| Trace | Result |
+| --- | --- |
+| Blocks that are allocated past the end of the file | They survive `chmod` and `chown`, and `cp -a` frees them. But an overwrite in place keeps them, so a restored site would be trusted. |
+| The change time of a symbolic link beside the file | It survives `chmod -R` but not `chown -R`, and the overwrite in place keeps it too. |
+| A second stamp in the data directory | On paper. The rollback of that volume keeps its inode and change time, so it would vouch for an anchor that `cp -a` has restored. |
+| A copy of the anchor in `/dev/shm` | On paper it is sound, since no backup has it. It was not built: the node would keep state outside its directories, which nothing removes after a kill. |
 
 **Test.** `TestChangeOfPermissionsIsNoRestore`, marked as expected to fail.
