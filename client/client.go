@@ -80,6 +80,8 @@ type Client struct {
 	strictMode    StrictMode
 	// unresolvedWrites lets a later call with the same idempotency key continue the state of a failed one.
 	unresolvedWrites *lru.Cache[writeID, writeOutcome]
+	// unresolvedCreates holds those that a later call must report to the other site. The refusals of an outage do not evict them.
+	unresolvedCreates *lru.Cache[writeID, writeOutcome]
 	// singleSiteCreates holds the writeOutcome.receiptSites of successful calls. They evict no unresolved write.
 	singleSiteCreates *lru.Cache[writeID, []attemptSite]
 	runningWrites     *writeLocks
@@ -99,6 +101,10 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	unresolvedCreates, err := lru.New[writeID, writeOutcome](maxUnresolvedCreateCount)
+	if err != nil {
+		return nil, err
+	}
 	singleSiteCreates, err := lru.New[writeID, []attemptSite](maxUnresolvedWriteCount)
 	if err != nil {
 		return nil, err
@@ -112,6 +118,7 @@ func New(options Options) (*Client, error) {
 		singleSiteRows:    singleSiteRows,
 		unresolvedWrites:  unresolvedWrites,
 		singleSiteCreates: singleSiteCreates,
+		unresolvedCreates: unresolvedCreates,
 		runningWrites:     new(writeLocks),
 		transport:         options.Transport,
 		versions:          newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),

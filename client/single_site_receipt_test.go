@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -32,4 +33,24 @@ func TestCallAfterASingleSiteReceiptReportsThatSite(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRefusedWritesDoNotEvictACreateWithAnUnknownOutcome(t *testing.T) {
+	api := newTestClient(t, Options{}, []string{"http://127.0.0.1:1"})
+	site := attemptSite{pool: api.sites[0]}
+	failWrite := func(key string, isCreate bool, failure error) (isReported bool) {
+		write := &call{idempotencyKey: key, isCreate: isCreate}
+		require.Error(t, api.trackWrite(t.Context(), write, func() error {
+			isReported = write.outcome.includesOtherSite(nil)
+			write.outcome.recordFailure(site, failure)
+			return failure
+		}))
+		return isReported
+	}
+	failWrite("create", true, io.ErrUnexpectedEOF)
+	for index := range maxUnresolvedWriteCount {
+		failWrite(fmt.Sprint("action ", index), false, &Problem{Status: http.StatusServiceUnavailable, Reason: reasonHomeUnreachable})
+		failWrite(fmt.Sprint("create ", index), true, &Problem{Status: http.StatusServiceUnavailable, Reason: reasonKeyInDoubt, IsNotApplied: true})
+	}
+	require.True(t, failWrite("create", true, io.ErrUnexpectedEOF))
 }

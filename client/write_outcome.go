@@ -16,8 +16,9 @@ const (
 	// otherSiteHeaderName tells a site that the other site may have created the request's envelopes.
 	otherSiteHeaderName = "Serafin-Tried-Other-Site"
 	// triedSiteHeaderName tells which site may have created them, for URLs behind which a load balancer selects the site.
-	triedSiteHeaderName     = "Serafin-Tried-Site"
-	maxUnresolvedWriteCount = 10_000
+	triedSiteHeaderName      = "Serafin-Tried-Site"
+	maxUnresolvedWriteCount  = 10_000
+	maxUnresolvedCreateCount = 100_000
 )
 
 type writeID struct{ tenant, path, idempotencyKey string }
@@ -126,7 +127,10 @@ func (c *Client) trackWrite(ctx context.Context, write *call, send func() error)
 		}
 		defer unlock()
 	}
-	write.outcome, _ = c.unresolvedWrites.Peek(id)
+	var isFound bool
+	if write.outcome, isFound = c.unresolvedCreates.Peek(id); !isFound {
+		write.outcome, _ = c.unresolvedWrites.Peek(id)
+	}
 	receiptSites, _ := c.singleSiteCreates.Peek(id)
 	for _, site := range receiptSites {
 		write.outcome.addReceiptSite(site)
@@ -139,7 +143,11 @@ func (c *Client) trackWrite(ctx context.Context, write *call, send func() error)
 	case !write.outcome.isUnknown:
 	case err == nil:
 		c.unresolvedWrites.Remove(id)
+		c.unresolvedCreates.Remove(id)
+	case write.isCreate && len(write.outcome.listReportedSites())+len(write.outcome.receiptSites) > 0:
+		c.unresolvedCreates.Add(id, write.outcome)
 	default:
+		c.unresolvedCreates.Remove(id)
 		c.unresolvedWrites.Add(id, write.outcome)
 	}
 	if err == nil {

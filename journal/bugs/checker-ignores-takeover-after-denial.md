@@ -13,7 +13,7 @@ This sequence is inferred from the code and the history's times; the history doe
 **Fix.** The check also allows the duplicate if the other site can have taken over, and an attempt with the header was in flight before the key's first receipt
 while the sites may have been connected. The server is unchanged.
 
-**Cost.** In that case the checker cannot tell whether a denial was really committed. `TestKeyInDoubtIsCreatedAtSiteAOnceSiteBHasDeniedIt` tests the denial.
+**Cost.** In that case the checker cannot tell whether a denial was really committed. `TestKeyInDoubtIsDeniedAndCreatedAtTheOtherSite` tests the denial.
 
 **Test.** `TestTakeoverOfTheReportingSiteExcusesADuplicateOnlyAfterAPossibleDenial` fails without the fix, and requires a violation if either the denial or the takeover is impossible.
 The saved history now has no violation.
