@@ -57,8 +57,8 @@ func (s *Service) handleQuotaRequest(call *transport.Request) {
 func (s *Service) measureQuotaStatus(ctx context.Context, request quotaRequest) (quotaReply, error) {
 	m := loadOrCreate[meter](&s.meters, request.Tenant)
 	m.addUploads(request.Uploads, time.Now())
-	if len(request.OwnHashes) > 0 {
-		return quotaReply{IsOwnExcess: m.isOwnExcess(request.OwnHashes)}, nil
+	if request.Part != nil {
+		return quotaReply{IsOwnExcess: m.isOwnExcess(*request.Part)}, nil
 	}
 	// A measurement that is in progress may have read the previous quota.
 	for range 2 {
@@ -149,12 +149,17 @@ func (m *meter) addUploads(uploads []upload, now time.Time) {
 	}
 }
 
-func (m *meter) isOwnExcess(ownHashes []ids.Hash) bool {
+func (m *meter) isOwnExcess(part requestPart) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var ownBytes int64
-	for _, hash := range ownHashes {
+	countedSize := m.uploads[part.Hash].Size
+	ownBytes := countedSize
+	for _, hash := range part.OtherHashes {
 		ownBytes += m.uploads[hash].Size
+	}
+	if countedSize == 0 {
+		// A new file continues an interrupted attempt only if the request has carried that attempt's files again.
+		ownBytes = min(ownBytes, part.PrecedingBytes)
 	}
 	status := m.measured
 	status.UnreferencedBytes[0] -= ownBytes

@@ -44,8 +44,17 @@ type quotaRequest struct {
 	// MinRevision is that of the latest quota of which the sender knows.
 	MinRevision int64
 	Uploads     []upload
-	// OwnHashes asks for quotaReply.IsOwnExcess instead of the status.
-	OwnHashes []ids.Hash `json:",omitempty"`
+	// Part asks for quotaReply.IsOwnExcess instead of the status.
+	Part *requestPart `json:",omitempty"`
+}
+
+// requestPart is a file that arrives while the allowance is full.
+type requestPart struct {
+	Hash ids.Hash
+	// OtherHashes holds the distinct other files that its request names.
+	OtherHashes []ids.Hash
+	// PrecedingBytes is the size of the files that the request has carried before it.
+	PrecedingBytes int64
 }
 
 type quotaReply struct {
@@ -245,9 +254,9 @@ func (s *Service) addUpload(tenant ids.Tenant, file upload) {
 	}
 }
 
-// isOwnExcess reports whether the allowance is full only through ownHashes, the files of an earlier attempt. Without the meter, the last verdict holds.
-func (s *Service) isOwnExcess(ctx context.Context, tenant ids.Tenant, ownHashes []ids.Hash) bool {
-	reply, err := s.requestQuotaStatus(ctx, quotaRequest{Tenant: tenant, OwnHashes: ownHashes})
+// isOwnExcess reports whether the allowance is full only through an earlier attempt of part's request. Without the meter, the last verdict holds.
+func (s *Service) isOwnExcess(ctx context.Context, tenant ids.Tenant, part requestPart) bool {
+	reply, err := s.requestQuotaStatus(ctx, quotaRequest{Tenant: tenant, Part: &part})
 	return err == nil && reply.IsOwnExcess
 }
 

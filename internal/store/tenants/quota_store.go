@@ -84,7 +84,7 @@ func (s quotaStore) SendBulk(ctx context.Context, tenant ids.Tenant, bulk storea
 
 func (s quotaStore) PutFile(ctx context.Context, tenant ids.Tenant, content storeapi.FileContent) (storeapi.FileReceipt, error) {
 	verdict := s.decideUpload(ctx, tenant, content.EnvelopeHint)
-	content, err := s.admitUpload(ctx, tenant, verdict.Refusal, content, nil)
+	content, err := s.admitUpload(ctx, tenant, verdict.Refusal, content, storeapi.StageTarget{})
 	if err != nil {
 		return storeapi.FileReceipt{}, err
 	}
@@ -100,7 +100,7 @@ func (s quotaStore) StageFile(ctx context.Context, tenant ids.Tenant, target sto
 	if refusal != nil {
 		refusal = cmp.Or(verdict.CheckEnvelope(), refusal) // An action would get its envelope's error.
 	}
-	content, err := s.admitUpload(ctx, tenant, refusal, content, target.Request.GetFiles())
+	content, err := s.admitUpload(ctx, tenant, refusal, content, target)
 	if err != nil {
 		return storeapi.StagedFile{}, err
 	}
@@ -192,7 +192,7 @@ func (s *Service) isEnvelopeFull(key ids.EnvelopeKey) bool {
 
 // admitUpload returns refusal, unless an envelope lists the file, or the request's own files fill the allowance: a repeat gets its first answer.
 // Without an expected hash, the body of the result fails at its end instead.
-func (s quotaStore) admitUpload(ctx context.Context, tenant ids.Tenant, refusal error, content storeapi.FileContent, requestFiles []*envelope.File) (storeapi.FileContent, error) {
+func (s quotaStore) admitUpload(ctx context.Context, tenant ids.Tenant, refusal error, content storeapi.FileContent, target storeapi.StageTarget) (storeapi.FileContent, error) {
 	if refusal == nil {
 		return content, nil
 	}
@@ -200,11 +200,12 @@ func (s quotaStore) admitUpload(ctx context.Context, tenant ids.Tenant, refusal 
 		if isListed, err := s.service.options.IsFileListed(ctx, ids.NewFileKey(tenant, hash)); err != nil || isListed {
 			return err
 		}
-		ownHashes := map[ids.Hash]bool{hash: true}
-		for _, file := range requestFiles {
-			ownHashes[ids.Hash(file.Sha256)] = true
+		otherHashes := map[ids.Hash]bool{}
+		for _, file := range target.Request.GetFiles() {
+			otherHashes[ids.Hash(file.Sha256)] = true
 		}
-		if s.service.isOwnExcess(ctx, tenant, slices.Collect(maps.Keys(ownHashes))) {
+		delete(otherHashes, hash)
+		if s.service.isOwnExcess(ctx, tenant, requestPart{hash, slices.Collect(maps.Keys(otherHashes)), target.PrecedingBytes}) {
 			return nil
 		}
 		return refusal
