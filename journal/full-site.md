@@ -58,8 +58,7 @@ In virtual time, with two of three nodes full, each refusal and each of 144 othe
 
 **Cost.** One more round trip for steps with files in that state, also in a large site whose groups all have space, because a site does not know its peer's placement.
 
-**Left.** If another program takes two disks from over nine eighths to under the whole reserve within 250 ms, a step in flight still blocks its shard.
-That is K36b; `TestStepInFlightWhileTwoDisksFillAtOnceBlocksNoShard` is expected to fail.
+**Left** was [K36b](bugs/step-in-flight-blocks-full-site.md): another program takes two disks from over nine eighths to under the whole reserve within 250 ms.
 
 ## A test that raced the fence
 

@@ -96,6 +96,7 @@ the node more than its cap, 13 to 15 of its 30 requests failed in place of 13 to
 ## Not solved
 
 - The slow node's own clients and its shards wait until the verdict. They cause the longest waits that remain. That is SN1; `TestNodeWithASaturatedNetworkDelaysNoRequestForASecond` is expected to fail.
+  In that test the node gets 8 MB in a second, and its three copies take 3.8 s at 50 Mbit/s. To stay under 1 s it would have to send one copy from its first request on, which needs a write path through a neighbor.
 - Files over 1 MiB get no hedged crossing or copy. A crossing has one hedge, whose partner can be slow too.
 - Before the gate fetches a file, it still waits for the answer of a slow node of the list.
 - A hedge arrives about 80 ms after a timely file would have, so it cannot shorten a wait of 41 to 74 ms at the gate. Only spare partners can, and only separate machines can show by how much.

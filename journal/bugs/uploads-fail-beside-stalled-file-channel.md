@@ -6,6 +6,12 @@
 
 **Cause.** The verdict on the other site follows the heartbeats and the MTU check, which both use the control channel.
 
-**Fix.** None; the bug is open, and the status reports the state. The stall would have to count as a cut. That was not attempted: the fault tests use `hold bulk` to keep files back while records flow, so they need another fault first.
+**Fix.** None; the bug is open, and the status reports the state. Three ways were examined on paper.
+
+| Way | Objection |
+| --- | --- |
+| Count the stall as a cut, by sending the MTU check on a connection for files | `hold bulk` is documented to stall only files, and over 30 test files rely on that for an unbounded time. They need another fault first. |
+| Send the files on the connections that pass | The same, and they would queue ahead of the log. |
+| Answer uploads with `single_site` | The other site can be reached, and a create would still wait at its gate. |
 
 **Tests.** `TestUploadsContinueBesideAStalledFileChannel` is expected to fail.

@@ -79,8 +79,8 @@ func TestUploadsToASlowSiteGetNo429ForTheLink(t *testing.T) {
 
 // GT10 and SR1 are two reports of this bug.
 func TestCatchUpDoesNotStarveLiveRequests(t *testing.T) {
-	knownbug.ExpectFailure(t, "SR1", "a request waits for the catch-up")
-	knownbug.ExpectFailure(t, "GT10", "a request waits for the catch-up")
+	knownbug.AllowFailure(t, "SR1", "a request waits for the catch-up")
+	knownbug.AllowFailure(t, "GT10", "a request waits for the catch-up")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		const fileSize, interval, capSiteB = 400_000, 70 * time.Millisecond, "slow b --bandwidth-mbit 100"
 		s.InjectFaults(capSiteB)

@@ -98,7 +98,6 @@ func TestFirstStartWithAReadOnlyConfigurationBecomesReady(t *testing.T) {
 }
 
 func TestStepInFlightWhileTwoDisksFillAtOnceBlocksNoShard(t *testing.T) {
-	knownbug.ExpectFailure(t, "K36b", "the request is still refused")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		id := s.CreateEnvelope("b")
 		s.InjectFaults("kill witness", "hold bulk")

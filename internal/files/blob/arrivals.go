@@ -95,7 +95,7 @@ const maxShortLookupKeyCount = 16
 // selectTaskRunner returns nil for a lookup that is long or waits for a sync.
 func (r *LocalReplica) selectTaskRunner(request lookup) *eventloop.TaskRunner {
 	switch {
-	case request.renewsUpload || request.readTime > 0 || request.mode == modeVerify && request.checksBytes || len(request.keys) > maxShortLookupKeyCount:
+	case request.renewsUpload, request.forbidsReuse, request.readTime > 0, request.mode == modeVerify && request.checksBytes, len(request.keys) > maxShortLookupKeyCount:
 		return nil
 	case request.mode == modeVerify || request.checksBytes:
 		return &r.verifyTasks

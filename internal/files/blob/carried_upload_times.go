@@ -40,9 +40,9 @@ func (r *Repairer) findUploadTimes(ctx context.Context, keys []ids.FileKey) map[
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	uploadTimes, unknownKeys := map[ids.FileKey]time.Time{}, []ids.FileKey(nil)
+	uploadTimes := map[ids.FileKey]time.Time{}
 	for _, node := range nodes {
-		if node == r.self {
+		if node == r.self || len(keys) == 0 {
 			continue
 		}
 		// A late reply then makes the upload older, and never extends its proof.
@@ -51,17 +51,18 @@ func (r *Repairer) findUploadTimes(ctx context.Context, keys []ids.FileKey) map[
 		if err != nil {
 			return nil
 		}
+		var remainingKeys []ids.FileKey
 		for index, age := range answers {
 			key, uploadTime := keys[index], callTime.Add(-time.Duration(age)*time.Microsecond)
-			if age.isHeld() && uploadTime.After(uploadTimes[key]) {
+			if !age.isHeld() && age != answerAbsent {
+				delete(uploadTimes, key)
+				continue
+			}
+			if remainingKeys = append(remainingKeys, key); age.isHeld() && uploadTime.After(uploadTimes[key]) {
 				uploadTimes[key] = uploadTime
-			} else if !age.isHeld() && age != answerAbsent {
-				unknownKeys = append(unknownKeys, key)
 			}
 		}
-	}
-	for _, key := range unknownKeys {
-		delete(uploadTimes, key)
+		keys = remainingKeys
 	}
 	return uploadTimes
 }

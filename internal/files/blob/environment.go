@@ -10,6 +10,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/files/transfer"
+	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -24,6 +25,7 @@ type environment struct {
 	groups         *groupTable
 	verdict        verdictSignal
 	cleanup        cleanupState
+	starvation     pacing.StarvationDetector
 	stalls         stallGuard
 	transferClaims transferClaimTable
 	// pendingUploads has the files of this node's uploads that may lack their third holder.

@@ -18,6 +18,13 @@ func (e *environment) recordCall(node ids.NodeID, latency time.Duration) {
 	}
 }
 
+// recordLiveWrite omits a degraded node, which is slow for a reason of its own.
+func (e *environment) recordLiveWrite(node ids.NodeID, latency time.Duration) {
+	if node != e.self && !e.isDegraded(node) {
+		e.starvation.RecordLiveWrite(time.Now(), latency)
+	}
+}
+
 func (e *environment) isCutFromPeerSite() bool {
 	return e.options.Health.IsCutFromPeerSite()
 }

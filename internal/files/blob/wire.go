@@ -127,6 +127,8 @@ const (
 	modeExistence
 	// modeUploadAge returns an upper bound of the age, in microseconds, of a copy that is a recentUpload. It needs cluster version 6.
 	modeUploadAge
+	// modeAllowReserve is modeStat with pack.Store.AllowReserve. It needs cluster version 6.
+	modeAllowReserve
 )
 
 // lookup asks one node about files.
@@ -136,7 +138,7 @@ type lookup struct {
 	checksBytes bool
 	// renewsUpload makes modePin restart the grace period of a held copy.
 	renewsUpload bool
-	// forbidsReuse makes modeVerify rely on no check from before the lookup. It needs cluster version 6.
+	// forbidsReuse makes modeVerify rely on no check from before the lookup, which has over a chunk to read. It needs cluster version 6.
 	forbidsReuse bool
 	// readTime extends the timeout of the call, and is not sent.
 	readTime time.Duration
@@ -185,7 +187,7 @@ func decodeLookup(payload []byte) (lookup, error) {
 	for index := range request.keys {
 		request.keys[index] = ids.FileKey(payload[lookupHeaderSize+index*ids.FileKeyLength:])
 	}
-	if len(request.keys) == 0 || request.mode > modeUploadAge {
+	if len(request.keys) == 0 || request.mode > modeAllowReserve {
 		return lookup{}, fmt.Errorf("lookup has invalid mode %d or key count %d", request.mode, len(request.keys))
 	}
 	return request, nil

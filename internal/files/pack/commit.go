@@ -80,7 +80,7 @@ func (c *committer) startBatch(batch []*request) {
 			c.planDelete(r)
 		case r.kind == kindRenewal:
 			c.planRenewal(r)
-		case spaceErr != nil:
+		case s.waiveReserve(r.key, spaceErr) != nil:
 			s.queue.completeRequests(spaceErr, r)
 		default:
 			c.planUpload(r)

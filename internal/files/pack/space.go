@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/disk/space"
 )
 
@@ -41,8 +42,13 @@ func (s diskSpace) getCompactionBudget() int64 { return max(s.availableBytes-s.r
 // RunChargedWrite runs write, which adds byteCount bytes to the store's file system. It returns ErrDiskFull
 // instead if the free space, less the other running writes, is within the reserve.
 func (s *Store) RunChargedWrite(byteCount int, write func() error) error {
+	return s.runChargedWrite(ids.FileKey{}, byteCount, write)
+}
+
+// runChargedWrite is RunChargedWrite for the bytes of key, which may be allowed to use the reserve.
+func (s *Store) runChargedWrite(key ids.FileKey, byteCount int, write func() error) error {
 	defer s.disk.chargedBytes.Add(-int64(byteCount))
-	if err := s.disk.checkFreeSpace(s.disk.chargedBytes.Add(int64(byteCount)) - int64(byteCount)); err != nil {
+	if err := s.waiveReserve(key, s.disk.checkFreeSpace(s.disk.chargedBytes.Add(int64(byteCount))-int64(byteCount))); err != nil {
 		return err
 	}
 	return write()

@@ -106,6 +106,9 @@ type Store struct {
 	recentChecks   *lru.Cache[packID, recentCheck]
 	checkReads     *syncutil.SharedRuns[location, error]
 
+	// reserveAllowances holds the expiry time of each call of AllowReserve.
+	reserveAllowances *lru.Cache[ids.FileKey, time.Time]
+
 	spaceMonitor spaceMonitor
 	restore      restoreState
 	clockLags    clockLagTable
@@ -161,6 +164,9 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 		return nil, err
 	}
 	if s.recentChecks, err = lru.New[packID, recentCheck](recentCheckCount); err != nil {
+		return nil, err
+	}
+	if s.reserveAllowances, err = lru.New[ids.FileKey, time.Time](reserveAllowanceCount); err != nil {
 		return nil, err
 	}
 	for _, name := range []string{"", logDirectory, streamedDirectory, pendingDirectory, truncatedDirectory} {

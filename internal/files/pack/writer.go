@@ -72,7 +72,7 @@ func (w *Writer) writeChunk(chunk []byte) error {
 	if err := w.store.checkWritable(); err != nil {
 		return err
 	}
-	return w.store.RunChargedWrite(len(chunk), func() error { return w.appendChunk(chunk) })
+	return w.store.runChargedWrite(w.key, len(chunk), func() error { return w.appendChunk(chunk) })
 }
 
 func (w *Writer) appendChunk(chunk []byte) error {

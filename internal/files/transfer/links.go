@@ -62,6 +62,8 @@ type Options struct {
 	Health *nodehealth.NodeHealth
 	// RecordCall takes each call that was answered or timed out, on a channel that actions wait for. It may be nil.
 	RecordCall func(node ids.NodeID, latency time.Duration)
+	// RecordLiveWrite takes each successful write inside the site that is not part of a backlog. It may be nil.
+	RecordLiveWrite func(node ids.NodeID, latency time.Duration)
 }
 
 // Links sends calls and tracks which nodes answer them.
@@ -167,6 +169,9 @@ func (l *Links) StartCall(message Message, done func([]byte, error), parts ...[]
 		if message.IsWrite && err == nil && message.Node.GetSite() == l.self.GetSite() {
 			now := time.Now()
 			l.options.Health.RecordSiteWrite(now, message.Node, now.Sub(startTime))
+			if l.options.RecordLiveWrite != nil && message.Channel != transport.ChannelBulkBacklog {
+				l.options.RecordLiveWrite(message.Node, now.Sub(startTime))
+			}
 		}
 		if l.options.RecordCall != nil && message.Channel != transport.ChannelBulkBacklog && (err == nil || errors.Is(err, transport.ErrTimeout)) {
 			latency := clock.ReadClock() - sendTime

@@ -156,6 +156,8 @@ type Options struct {
 	Archive Archive
 	// IsSpaceLow may be nil. While it returns true, the leader stores no new step of either site, except purges and expiries of its own.
 	IsSpaceLow func() bool
+	// ReportGateFailure may be nil. It takes the files that block the peer's log, and the error of their EnsureFiles.
+	ReportGateFailure func(files []ids.FileInfo, err error)
 	// ParseFileTable is required once the shard has a locator.
 	ParseFileTable FileTableParser
 }

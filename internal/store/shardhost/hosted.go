@@ -53,6 +53,7 @@ func (r *hostedReplica) Restore() {
 	}
 	options := r.host.options.Replica
 	options.Shard, options.RequestFlush, options.Archive = r.shard, r.requestFlush, r
+	options.ReportGateFailure = func(files []ids.FileInfo, err error) { r.host.options.Files.Resolver.AllowReserve(files, err) }
 	replica, err := shard.NewReplica(options, r)
 	mustSucceed(err)
 	r.replica = replica
