@@ -248,6 +248,24 @@ func TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep(t *testing.T) {
 }
 
 func TestSiteThatResumesWithoutTheWitnessBackdatesNoStep(t *testing.T) {
+	f := startClockFixture(t)
+	f.InjectFaults("kill witness")
+	for _, node := range siteANodes {
+		nodeClient, err := client.New(client.Options{Sites: []client.Site{{Name: "a", URLs: []string{f.GetNode(node).URL}}}, Token: f.File.Tokens[testcluster.Tenant]})
+		require.NoError(t, err)
+		f.WaitUntil("node "+node+" has lost the witness", func() error {
+			status, err := nodeClient.GetStatus(t.Context(), "a")
+			if err == nil && status.WitnessReachable {
+				return errors.New("witness_reachable is true")
+			}
+			return err
+		})
+	}
+	f.requireRightTimesAfterSuspension(func() {})
+}
+
+// The leaders rely on a takeover, because they have not noticed the loss of the witness.
+func TestSiteThatIsSuspendedAsTheWitnessFailsBackdatesNoStep(t *testing.T) {
 	knownbug.AllowFailure(t, "LE2", "the step has the time of the suspended clocks")
 	f := startClockFixture(t)
 	f.InjectFaults("kill witness")
@@ -278,7 +296,6 @@ func TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension(t *testing.T) {
 }
 
 func TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension(t *testing.T) {
-	knownbug.AllowFailure(t, "LE2", "accepts the expired token")
 	requireExpiryAfterSuspension(t, 2*time.Hour)
 }
 
@@ -332,6 +349,42 @@ func requireExpiryAfterSuspension(t *testing.T, tokenLifetime time.Duration) {
 		record, err := siteClient.GetEnvelope(t.Context(), id)
 		require.NoError(t, err)
 		require.WithinDuration(t, time.Now().Add(missedTime), record.Steps[0].Time, lifetime)
+	}
+}
+
+// The resumed leaders append at once, because the witness has answered until the suspension.
+func TestResumedSiteAppliesNoWriteOfATokenThatExpiredDuringItsSuspension(t *testing.T) {
+	const missedTime = 3 * time.Hour
+	siteBNodes := allNodeNames[3:6]
+	f := startClockFixture(t, append([]string{"witness"}, siteBNodes...)...)
+	envelopeIDs := append(f.createEnvelopes("a", 12), f.createEnvelopes("b", 12)...)
+	token, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "token", "--dir", f.Directory, "--tenant", testcluster.Tenant, "--lifetime", "2h").Output()
+	require.NoError(t, err)
+	f.InjectFaults("pause a", "pause b", "pause witness")
+	pauseTime := time.Now()
+	f.shiftClocks(clockOffsets{missedTime, missedTime, missedTime}, append([]string{"witness"}, siteBNodes...)...)
+	f.InjectFaults("resume b", "resume witness")
+	for _, id := range envelopeIDs[:12] {
+		f.WaitForSuccess("b", f.NewRead(id)) // Its shard has taken over.
+	}
+	var senders sync.WaitGroup
+	for index, id := range envelopeIDs {
+		senders.Go(func() {
+			url := f.GetNode(siteANodes[index%len(siteANodes)]).URL + "/v1/envelopes/" + id + "/actions"
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(`{"type":"view","party_id":"`+signerIDs[0]+`"}`))
+			request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
+			if response, err := http.DefaultClient.Do(request); assert.NoError(t, err) {
+				defer response.Body.Close()
+				assert.Contains(t, []int{http.StatusUnauthorized, http.StatusServiceUnavailable}, response.StatusCode)
+			}
+		})
+	}
+	time.Sleep(deliveryDelay)
+	f.shiftClocks(stopAllClocks(time.Since(pauseTime)), siteANodes...)
+	f.InjectFaults("resume a")
+	senders.Wait()
+	for _, id := range envelopeIDs {
+		require.Equal(t, 1, f.WaitForSuccess("a", f.NewRead(id)).Result.Version, "the expired token has added a step")
 	}
 }
 

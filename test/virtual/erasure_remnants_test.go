@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -36,8 +37,10 @@ func (f *erasureFixture) purgeWithRepeats(newRequest func(envelopeID string, fil
 	time.Sleep(erasureGracePeriod)
 	attempt := newRequest(envelopeID, file)
 	stop = f.RunInBackground(func(ctx context.Context) {
+		var requests sync.WaitGroup
+		defer requests.Wait()
 		for clock.Sleep(ctx, 20*time.Millisecond) == nil {
-			f.SendOnce("a1", attempt)
+			requests.Go(func() { f.SendOnce("a1", attempt) })
 		}
 	})
 	f.WaitForSuccess("a", f.NewPurge(envelopeID))

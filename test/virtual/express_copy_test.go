@@ -40,6 +40,7 @@ func TestBusyEnvelopeTakesOneRoundTripPerStepDuringCatchUp(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		views.Wait()
-		s.ReportTiming("longest wait", slices.Max(waits), 50*time.Millisecond)
+		// A detached leader first waits for an outside round, which is not counted in the name.
+		s.ReportTiming("longest wait", slices.Max(waits), linkRoundTrip+50*time.Millisecond)
 	}, scenario.WithoutCleanup, func(options *testcluster.Options) { options.ShardCount = 1 })
 }

@@ -27,7 +27,7 @@ import (
 const (
 	clientHostName    = "client"
 	defaultShardCount = 12
-	tokenLifetime     = 24 * time.Hour
+	tokenLifetime     = 90 * 24 * time.Hour
 	// A loopback address needs no TLS on the API. No local cluster uses this subnet, in case a client lacks File.DialContext.
 	subnet, firstPort = "127.86.0.", 200
 )

@@ -1,6 +1,7 @@
 package clustertime
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 type comparison struct {
 	ended     chan struct{}
 	callbacks []func()
+	// needsAllReplies keeps a majority that has been suspended from ending the round.
+	needsAllReplies bool
 }
 
 // RequestComparison returns nil if deadline has passed. Otherwise all clocks of this machine may have stopped
@@ -27,20 +30,24 @@ func (c *Clock) RequestComparison(deadline time.Time, onEnd func()) <-chan struc
 	if !c.GuessTime().Before(deadline) {
 		return nil
 	}
+	return c.joinComparison(false, onEnd)
+}
+
+func (c *Clock) joinComparison(needsAllReplies bool, onEnd func()) <-chan struct{} {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.nextComparison == nil {
 		c.nextComparison = &comparison{ended: make(chan struct{})}
 		c.RequestRound()
 	}
+	c.nextComparison.needsAllReplies = c.nextComparison.needsAllReplies || needsAllReplies
 	if onEnd != nil {
 		c.nextComparison.callbacks = append(c.nextComparison.callbacks, onEnd)
 	}
 	return c.nextComparison.ended
 }
 
-// HasDeadlinePassed waits for RequestComparison if deadline is within comparisonHorizon, and then compares deadline with the
-// latest time that any process has evidence of.
+// HasDeadlinePassed waits for RequestComparison if deadline is within comparisonHorizon, and then returns the first result of JudgeDeadline.
 func (c *Clock) HasDeadlinePassed(deadline time.Time) bool {
 	if deadline.Sub(c.GuessTime()) <= comparisonHorizon {
 		if compared := c.RequestComparison(deadline, nil); compared != nil {
@@ -50,10 +57,32 @@ func (c *Clock) HasDeadlinePassed(deadline time.Time) bool {
 			}
 		}
 	}
-	if latest := c.latest.Load(); latest != nil {
-		deadline = deadline.Add(-latest.disputedLead)
+	hasPassed, _ := c.JudgeDeadline(deadline)
+	return hasPassed
+}
+
+// JudgeDeadline does not wait. isDisputed means that deadline has passed by the time of one location, and not by that of another.
+func (c *Clock) JudgeDeadline(deadline time.Time) (hasPassed, isDisputed bool) {
+	latest, earliest := cmp.Or(c.latest.Load(), &estimate{}), c.GuessEarliestTime()
+	if !earliest.Add(latest.disputedLead).Before(deadline) {
+		return true, false
 	}
-	return !c.GuessTime().Before(deadline)
+	disputedSpan := latest.getContestedLag() + latest.dispute.lead
+	return false, !earliest.Add(disputedSpan).Before(deadline)
+}
+
+// GuessEarliestTime is GuessTime, unless another location has shown an earlier time and no second one confirms it.
+func (c *Clock) GuessEarliestTime() time.Time {
+	return c.GuessTime().Add(-cmp.Or(c.latest.Load(), &estimate{}).getContestedLag())
+}
+
+// getContestedLag is 0 at a site that has started in isolation, whose lag only says that no location has confirmed its time.
+// It is also 0 after a measured suspension, which explains the earlier clocks.
+func (e *estimate) getContestedLag() time.Duration {
+	if e.dispute.lag >= e.agreed || e.isAfterSuspension {
+		return 0
+	}
+	return e.dispute.lag
 }
 
 // takeComparison returns nil if none has been requested since the last call.

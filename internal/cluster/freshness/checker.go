@@ -10,8 +10,6 @@ import (
 	"errors"
 	"sync"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/net/transport"
@@ -20,12 +18,8 @@ import (
 // methodGetVersions takes one length-prefixed query for each Source, and returns one such version for each.
 const methodGetVersions = transport.MethodFreshnessGetVersions
 
-var (
-	// ErrNoQuorum means that the nodes that have answered are no quorum of the site.
-	ErrNoQuorum = errors.New("too few nodes of the site have confirmed this node's state")
-
-	errMalformed = errors.New("the message does not have one part for each source")
-)
+// ErrNoQuorum means that the nodes that have answered are no quorum of the site.
+var ErrNoQuorum = errors.New("too few nodes of the site have confirmed this node's state")
 
 // Source is one kind of state. Only CatchUp may block.
 type Source struct {
@@ -61,6 +55,7 @@ type Options struct {
 type Checker struct {
 	lifetime context.Context
 	options  Options
+	sources  sourceList
 	// hasLastRoundFailed belongs to runRounds.
 	hasLastRoundFailed bool
 
@@ -79,8 +74,8 @@ type batch struct {
 // NewChecker answers the rounds of other nodes from now on, so the sources must have caught up after a restart.
 // Rounds end with lifetime.
 func NewChecker(lifetime context.Context, options Options) *Checker {
-	c := &Checker{lifetime: lifetime, options: options}
-	options.Transport.Handle(methodGetVersions, transport.ScopeSite, func(request *transport.Request) { request.Answer(c.encodeVersions(request)) })
+	c := &Checker{lifetime: lifetime, options: options, sources: options.Sources}
+	options.Transport.Handle(methodGetVersions, transport.ScopeSite, c.sources.answerQueries)
 	return c
 }
 
@@ -131,36 +126,4 @@ func (c *Checker) runRounds() {
 		c.hasLastRoundFailed = taken.err != nil
 		close(taken.done)
 	}
-}
-
-func (c *Checker) encodeQueries(target ids.NodeID) (encoded []byte) {
-	for _, source := range c.options.Sources {
-		var query []byte
-		if source.NewQuery != nil {
-			query = source.NewQuery(target)
-		}
-		encoded = protowire.AppendBytes(encoded, query)
-	}
-	return encoded
-}
-
-func (c *Checker) encodeVersions(request *transport.Request) (encoded []byte, err error) {
-	queries, err := c.decodeParts(request.Payload)
-	for index, query := range queries {
-		encoded = protowire.AppendBytes(encoded, c.options.Sources[index].GetVersion(request.From, query))
-	}
-	return encoded, err
-}
-
-// decodeParts ignores further parts, which a later release may add.
-func (c *Checker) decodeParts(encoded []byte) ([][]byte, error) {
-	parts := make([][]byte, len(c.options.Sources))
-	for index := range parts {
-		part, length := protowire.ConsumeBytes(encoded)
-		if length < 0 {
-			return nil, errMalformed
-		}
-		parts[index], encoded = part, encoded[length:]
-	}
-	return parts, nil
 }

@@ -104,14 +104,14 @@ func (r *round) callNodes(nodes []ids.NodeID) {
 		r.pendingNodes = append(r.pendingNodes, node)
 		r.options.Transport.StartCall(node, transport.ChannelRequest, methodGetVersions, callTimeout, func(reply []byte, err error) {
 			r.outcomes <- outcome{node: node, reply: reply, err: err}
-		}, r.encodeQueries(node))
+		}, r.sources.encodeQueries(node))
 	}
 }
 
 func (r *round) handleOutcome(received outcome) {
 	if received.err == nil && !received.isCaughtUp {
 		var versions [][]byte
-		if versions, received.err = r.decodeParts(received.reply); received.err == nil && !r.areSourcesCurrent(received.node, versions) {
+		if versions, received.err = r.sources.decodeParts(received.reply); received.err == nil && !r.sources.areAllCurrent(received.node, versions) {
 			go func() {
 				r.outcomes <- outcome{node: received.node, isCaughtUp: true, err: r.catchUpSources(received.node, versions)}
 			}()
@@ -124,15 +124,6 @@ func (r *round) handleOutcome(received outcome) {
 	}
 }
 
-func (r *round) areSourcesCurrent(node ids.NodeID, versions [][]byte) bool {
-	for index, source := range r.options.Sources {
-		if !source.IsCurrent(node, versions[index]) {
-			return false
-		}
-	}
-	return true
-}
-
 // catchUpSources waits for another catch-up for at most tickInterval, because that one's node may have fallen silent.
 func (r *round) catchUpSources(node ids.NodeID, versions [][]byte) error {
 	select {
@@ -142,13 +133,5 @@ func (r *round) catchUpSources(node ids.NodeID, versions [][]byte) error {
 	case <-r.ctx.Done():
 		return r.ctx.Err()
 	}
-	for index, source := range r.options.Sources {
-		if source.IsCurrent(node, versions[index]) {
-			continue
-		}
-		if err := source.CatchUp(r.ctx, node, versions[index]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.sources.catchUpAll(r.ctx, node, versions)
 }

@@ -23,6 +23,21 @@ func (t *Tracker) GetFreshnessSource() freshness.Source {
 	}
 }
 
+// GetFreshnessSource is that of Tracker for a process that only answers rounds.
+func (o *Observer) GetFreshnessSource() freshness.Source {
+	return freshness.Source{GetVersion: o.answerMarker}
+}
+
+// ListPeerFollowers returns the nodes of the peer site that receive this node's counter, the most current first.
+func (t *Tracker) ListPeerFollowers() (nodes []ids.NodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, l := range t.links[t.self.GetSite().GetPeer()] {
+		nodes = append(nodes, l.node)
+	}
+	return nodes
+}
+
 // answerMarker returns an encoded Answer.
 func (o *Observer) answerMarker(sender ids.NodeID, encodedMarker []byte) []byte {
 	marker, answer := &Marker{}, &Answer{}

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cluster/freshness"
 	"serafin.example/store/test/knownbug"
 )
 
@@ -41,6 +43,26 @@ func TestNodeThatIsRestoredWithItsMemoryCompletesNoFreshnessRound(t *testing.T) 
 			require.False(t, exchangeMarker(node, neighbor))
 			waitUntil(t, node.isMemoryRestored.Load)
 		})
+	}
+}
+
+// The restored nodes of one site confirm each other, so only the witness can object.
+func TestSiteThatIsRestoredWithItsMemoryCompletesNoOutsideRound(t *testing.T) {
+	node, _, _ := startCheckedNode(t, 9)
+	endpoint := node.options.Transport
+	require.NoError(t, endpoint.GetClusterVersion().RaiseVersion(clusterversion.CorrectedRules))
+	checker := freshness.NewOutsideChecker(t.Context(), freshness.OutsideOptions{
+		Transport: endpoint, Sources: []freshness.Source{node.GetFreshnessSource()},
+		ListPeerTargets: func() []ids.NodeID { return nil }, IsSiteIsolated: func() bool { return false },
+	})
+	<-checker.RequestRound(nil)
+	node.counter.Store(5)
+	ended := checker.RequestRound(nil)
+	waitUntil(t, node.isMemoryRestored.Load)
+	select {
+	case <-ended:
+		require.Fail(t, "the round has confirmed the restored node")
+	default:
 	}
 }
 

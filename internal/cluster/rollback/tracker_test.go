@@ -18,6 +18,7 @@ import (
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
+	"serafin.example/store/internal/cluster/freshness"
 	"serafin.example/store/internal/disk/anchor"
 	"serafin.example/store/internal/net/transport/transporttest"
 )
@@ -121,7 +122,9 @@ func startCheckedNode(t *testing.T, counter uint64) (*testNode, *Observer, *tran
 	}
 	witness, err := NewObserver(nil)
 	require.NoError(t, err)
-	witness.ServeAsWitness(network.StartTransport(ids.Witness), func() bool { return true })
+	witnessTransport := network.StartTransport(ids.Witness)
+	witness.ServeAsWitness(witnessTransport, func() bool { return true })
+	freshness.ServeOutsideRounds(witnessTransport, witness.GetFreshnessSource())
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })

@@ -12,6 +12,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
+	"serafin.example/store/internal/cluster/freshness"
 	"serafin.example/store/internal/cluster/rollback"
 	"serafin.example/store/internal/disk/anchor"
 	"serafin.example/store/internal/domain/failover"
@@ -47,6 +48,8 @@ type ServerOptions struct {
 	// WatchNodes, unless nil, is called once with a function that replaces Nodes.
 	WatchNodes func(setNodes func([]ids.NodeID))
 	ShardCount int
+	// ClockSource answers the outside rounds of the nodes.
+	ClockSource freshness.Source
 }
 
 type waitingReply struct {
@@ -102,6 +105,7 @@ func RunServer(ctx context.Context, options ServerOptions) (err error) {
 	options.Transport.Handle(methodQueryPresence, transport.ScopeCluster, s.newHandler(answerPresenceQuery))
 	options.Transport.Handle(methodConfirmDisk, transport.ScopeCluster, s.newHandler(answerConfirmation))
 	observer.ServeAsWitness(options.Transport, s.isConfirmed)
+	freshness.ServeOutsideRounds(options.Transport, observer.GetFreshnessSource(), options.ClockSource)
 	go runTicker(ctx, rollback.SaveInterval, s.saveObservations)
 	go runTicker(ctx, tickInterval, s.advanceTick)
 	for {

@@ -40,7 +40,7 @@ func TestTokenCarriesIdentityUntilExpiry(t *testing.T) {
 			token := issueForOneHour(t, key, claims)
 			info, err := InspectToken(token)
 			require.NoError(t, err)
-			expected.TokenID = info.ID
+			expected.TokenID, expected.ExpiresAt = info.ID, info.ExpiresAt
 			for range 2 {
 				identity, err := verifier.VerifyToken(token)
 				require.NoError(t, err)

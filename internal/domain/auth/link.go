@@ -90,12 +90,13 @@ func (v *Verifier) VerifyLink(signed string, now time.Time) (Link, Identity, err
 	if err != nil || !slices.ContainsFunc(*v.linkKeys.Load(), isSignedWith) || len(content.Hash) != len(ids.Hash{}) {
 		return Link{}, Identity{}, errors.New("link is incomplete, altered, from another cluster, or from before a rotation of the seal key")
 	}
-	if expiresAt := time.Unix(content.ExpiryUnixTime, 0); !now.Before(expiresAt) {
+	expiresAt := time.Unix(content.ExpiryUnixTime, 0)
+	if !now.Before(expiresAt) {
 		return Link{}, Identity{}, fmt.Errorf("link expired at %s; request a new one", expiresAt.UTC().Format(time.RFC3339))
 	}
 	token := TokenInfo{Claims: Claims{TenantName: content.TenantName}, ID: content.TokenID, IssuedAt: time.UnixMicro(content.TokenIssuedAtUnixMicro)}
 	if current := v.policy.Load(); current.revocations.IsRevoked(token) || len(current.keys.Key(content.TokenKeyID)) == 0 {
 		return Link{}, Identity{}, errors.New("link was requested with a token that is revoked, or whose key is retired")
 	}
-	return content.Link, Identity{TokenID: content.TokenID, TenantName: content.TenantName, Tenant: ids.NewTenant(content.TenantName)}, nil
+	return content.Link, Identity{TokenID: content.TokenID, TenantName: content.TenantName, Tenant: ids.NewTenant(content.TenantName), ExpiresAt: expiresAt}, nil
 }

@@ -50,7 +50,7 @@ func TestLinkIsValidUntilItsTokenExpires(t *testing.T) {
 	link, identity, err := f.verifier.VerifyLink(f.signed, token.ExpiresAt.Add(-1))
 	require.NoError(t, err)
 	require.Equal(t, f.link, link)
-	require.Equal(t, Identity{TokenID: token.ID, TenantName: tenantName, Tenant: ids.NewTenant(tenantName)}, identity)
+	require.Equal(t, Identity{TokenID: token.ID, TenantName: tenantName, Tenant: ids.NewTenant(tenantName), ExpiresAt: time.Unix(link.ExpiryUnixTime, 0)}, identity)
 	_, _, err = f.verifier.VerifyLink(f.signed, token.ExpiresAt)
 	require.ErrorContains(t, err, "expired")
 }

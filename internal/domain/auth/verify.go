@@ -22,6 +22,9 @@ const (
 	maxTokenLength = 4096
 )
 
+// ErrUnknownKey is final only at a node that has all key changes.
+var ErrUnknownKey = errors.New("a key that this cluster does not have, or has retired")
+
 // Identity is the bearer of a valid token. An operator is not a tenant: its Tenant is zero.
 type Identity struct {
 	// TokenID is the id that `serafin token` prints.
@@ -32,6 +35,8 @@ type Identity struct {
 	IsOperator bool
 	// IsReadOnly restricts an operator to monitoring, and IsAuthority to the changes of keys.
 	IsReadOnly, IsAuthority bool
+	// ExpiresAt is the expiry of the token or link.
+	ExpiresAt time.Time
 }
 
 type verifiedToken struct {
@@ -139,7 +144,7 @@ func (p *policy) checkToken(token string, authorityKeys []crypto.PublicKey) (*ve
 	if !isAuthority {
 		keys := p.keys.Key(parsed.Headers[0].KeyID)
 		if len(keys) == 0 {
-			return nil, errors.New("token was signed with a key that this cluster does not have, or has retired")
+			return nil, fmt.Errorf("token was signed with %w", ErrUnknownKey)
 		}
 		publicKeys = []crypto.PublicKey{keys[0].Public()}
 	}
@@ -157,7 +162,7 @@ func (p *policy) checkToken(token string, authorityKeys []crypto.PublicKey) (*ve
 	if err := claims.validate(); err != nil {
 		return nil, err
 	}
-	identity := Identity{TokenID: content.ID, TenantName: claims.TenantName, Scopes: claims.Scopes, IsOperator: claims.IsOperator, IsReadOnly: claims.IsReadOnly, IsAuthority: isAuthority}
+	identity := Identity{TokenID: content.ID, TenantName: claims.TenantName, Scopes: claims.Scopes, IsOperator: claims.IsOperator, IsReadOnly: claims.IsReadOnly, IsAuthority: isAuthority, ExpiresAt: claims.ExpiresAt}
 	if !claims.IsOperator {
 		identity.Tenant = ids.NewTenant(claims.TenantName)
 	}

@@ -100,7 +100,7 @@ func (r *Replica) PrepareSignature(key ids.EnvelopeKey, stepType envelope.StepTy
 	files := getStepFiles(key, target.steps)
 	check := l.startEarlyCheck(files)
 	if l.announcedChecks.checks[announcementID] = check; isRequestComplete {
-		check.clockComparison = l.requestClockComparison(target)
+		check.clockComparison = l.failover.requestClockComparison(target)
 	}
 	if target.state.IsCompletedBy(&envelope.Request{Type: stepType}) {
 		l.environment.PrefetchPins(files)

@@ -22,20 +22,24 @@ var exemptPatterns = []string{
 	"/v1/admin/witness/confirm-disk", keychange.Path, auditlog.Path, profileRoute.Pattern,
 }
 
-// confirmState precedes the check of a token or link, which a completed command may have revoked.
+// confirmState precedes the check of a token or link, which a completed command may have revoked, or whose key it may have added.
 func (c *call) confirmState() error {
-	pattern := c.route.pattern
 	if c.ConfirmState == nil || c.route.access == AccessPublic {
 		return nil
 	}
 	defer timing.StartSpan(c.ctx).EndSpan(timing.StageAdmission, 0)
-	if !slices.Contains(exemptPatterns, pattern) && !strings.HasPrefix(pattern, sitePatternPrefix) && !c.isNodeList() {
-		return c.ConfirmState(c.ctx)
+	ctx := c.ctx
+	if c.isExemptFromQuorum() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, exemptConfirmationTimeout)
+		defer cancel()
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, exemptConfirmationTimeout)
-	defer cancel()
-	_ = c.ConfirmState(ctx) // Without a quorum, the node uses the state that it has.
-	return nil
+	return c.ConfirmState(ctx)
+}
+
+// isExemptFromQuorum reports whether the node uses the state that it has if confirmState fails.
+func (c *call) isExemptFromQuorum() bool {
+	return slices.Contains(exemptPatterns, c.route.pattern) || strings.HasPrefix(c.route.pattern, sitePatternPrefix) || c.isNodeList()
 }
 
 func (c *call) isNodeList() bool {

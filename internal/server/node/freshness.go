@@ -2,8 +2,11 @@ package node
 
 import (
 	"context"
+	"slices"
 
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/freshness"
+	"serafin.example/store/internal/server/api"
 )
 
 // startFreshnessChecker requires that the node is admitted and has fetched the key changes.
@@ -14,4 +17,22 @@ func (n *node) startFreshnessChecker(lifetime context.Context) {
 		GetSite: func() freshness.Site { return n.siteMap.GetMap() },
 		Sources: []freshness.Source{n.evidence.GetFreshnessSource(), n.siteMap.GetFreshnessSource(), n.keys.GetFreshnessSource(), n.tenants.GetFreshnessSource()},
 	})
+}
+
+// newOutsideChecker requires rollback.Tracker.Start. The witness has the same order of sources.
+func (n *node) newOutsideChecker(lifetime context.Context) *freshness.OutsideChecker {
+	return freshness.NewOutsideChecker(lifetime, freshness.OutsideOptions{
+		Transport: n.transport, Sources: []freshness.Source{n.evidence.GetFreshnessSource(), n.clock.GetFreshnessSource()},
+		ListPeerTargets: func() []ids.NodeID {
+			isGone := n.liveness.IsPeerSiteGone()
+			return slices.DeleteFunc(n.evidence.ListPeerFollowers(), func(node ids.NodeID) bool { return isGone || !n.liveness.IsUp(node) })
+		},
+		IsSiteIsolated: func() bool {
+			return n.transport.IsIsolated() || n.isWitnessSilent.Load() && n.liveness.IsPeerSiteGone()
+		},
+	})
+}
+
+func (n *node) getOutsideRoundOptions() api.OutsideRoundOptions {
+	return api.OutsideRoundOptions{RequestRound: n.outsideRounds.RequestRound, JudgeDeadline: n.clock.JudgeDeadline}
 }
