@@ -24,9 +24,7 @@ the envelope is read again at the site that listed it, and stays in the checkpoi
 
 A policy is copied as a scan finds it, because no takeover voids a change of one. One case remains: if a site loses its disks with an unconfirmed release, the cluster keeps that hold and the backup does not.
 
-A purge that is in flight when a site fails blocks its envelope, so no run is complete until that site returns. Each run still stores all other envelopes, but waits for `--retry-timeout`.
-The test of two failovers expected a complete run during the outage, and failed in 2 of about 450 repeats. It now excuses exactly the envelopes with an unanswered purge in its history.
-Its strict version is `TestBackupIsCompleteDuringEachOutage`, which may fail for K34 alone. `TestBackupIsCompleteAfterOutageInterruptsPurge` shows K34 in every run.
+A purge that is in flight when a site fails once kept every run incomplete until that site returned; see [K34](bugs/purge-in-flight-at-outage.md).
 
 ## Other decisions
 

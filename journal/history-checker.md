@@ -158,7 +158,7 @@ counts as down until both sites have been able to answer it for 3 s.
 | Only a terminal envelope is purged, and it answers 410 ever after, also to repeats of its create and actions. A repeated purge gets 204 | A purge needs both sites. After an outage it answers 503 until its shard's records have caught up | `purge` | Outages during a purge, rebuilds |
 | Once a [hold or a retention period](../docs/custody.md) is acknowledged, no purge that it forbids takes effect, not even one that began earlier | A change needs both sites. The workload sets no retention | `holds` | Holds that race with purges under random faults; a mass purge; takeover, seeding and merge |
 | No action on a `sent` envelope has a `time` at or after `expires_at`, and it expires only then. One that is `awaiting_seal` does not expire | By the median of the cluster's clocks. The check allows 250 ms before `expires_at` and 30 s after it, plus any forward step of the clock since the create. With `--cluster` it compares only the steps' own times | `expiry` | Handoffs around the deadline |
-| A chain of cursors delivers each final step and purge once, in version order, with one `id` | Events lag their receipts. Completeness is checked once the sites are in sync. After a site has lost several disks, a recovered step can come once more with the same `id`, and an older cursor can get 400. The repeat can also follow one lost disk while another node is down | `feed` | Handoffs and rebuilds, with each page from a random node |
+| A chain of cursors delivers each final step and purge once, in version order, with one `id` | Events lag their receipts. Completeness is checked once the sites are in sync. After a site has lost several disks, an older cursor can get 400 | `feed` | Handoffs and rebuilds, with each page from a random node |
 | A list has only matching envelopes, each once, newest first; with `complete` it has all of them | A page is no snapshot. The filters on creation time are not checked here | `lists` | Cuts and catch-ups |
 | Another tenant's envelopes and files answer 404, and are in no list or feed | | `tenant_isolation` | |
 | Records have a valid hash chain and seal; errors are problem documents with the documented codes and `Retry-After` | | `valid_answers` | |

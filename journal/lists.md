@@ -155,7 +155,6 @@ done
   that the answering site holds both. A consumer that stays at one site sees it on the later event.
 - **Cursors** do not expire. They belong to one tenant and cluster (otherwise 400), and have about 15 characters per shard, at most 80.
 - **After a restore** that lost events, even if a merge has recovered them, a cursor that would skip new or recovered ones gets 400. Read the feed again without a cursor.
-  A step that a [merge](../docs/runbook.md#quarantine) recovers can come once more, with the same `id`.
 - **Purge.** Events are kept forever, but lose `party_id`, `pending_party_ids`, `external_id` and `bulk_send_id` when their envelope is purged.
   The `purge` event comes once both sites have the purge. If the other site fails during a purge, the ids can disappear earlier.
 - **A destroyed site.** Its `single_site` steps are lost, although a consumer may have seen their events. A later step then has

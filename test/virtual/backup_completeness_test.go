@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -17,7 +19,6 @@ import (
 	"serafin.example/store/internal/cli/backup"
 	"serafin.example/store/internal/cli/export"
 	"serafin.example/store/internal/dev/history"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -215,13 +216,13 @@ func TestRepeatedExportReplacesOnlyEarlierVersions(t *testing.T) {
 }
 
 func TestBackupIsCompleteAfterOutageInterruptsPurge(t *testing.T) {
-	knownbug.ExpectFailure(t, "K34", ": unreadable: ")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		f, api := newBackupFixture(t), s.NewSiteClient("a")
 		ctx, cancel := context.WithCancel(t.Context())
 		var purges sync.WaitGroup
 		// The purges start over more than two round trips, so one awaits its confirmation when site b fails.
-		for _, purged := range completeLeases(t, s.Cluster, 12) {
+		leases := completeLeases(t, s.Cluster, 12)
+		for _, purged := range leases {
 			purges.Go(func() { _ = api.PurgeEnvelope(ctx, purged.id) })
 			time.Sleep(10 * time.Millisecond)
 		}
@@ -229,6 +230,24 @@ func TestBackupIsCompleteAfterOutageInterruptsPurge(t *testing.T) {
 		s.WaitForState("a", client.StateAlone)
 		cancel()
 		purges.Wait()
+		countTombstones := func() int {
+			return len(slices.DeleteFunc(f.findObjectKeys("envelopes/"), func(key string) bool { return !strings.HasSuffix(key, "/tombstone") }))
+		}
 		f.runBackup(s.Cluster)
+		f.runBackup(s.Cluster)
+		require.NoError(t, f.verifyRepository())
+		earlierCount := countTombstones()
+
+		s.InjectFaults("start b")
+		s.WaitUntilHealthy()
+		f.runBackup(s.Cluster)
+		purgedCount := 0
+		for _, purged := range leases {
+			if _, err := api.GetEnvelope(t.Context(), purged.id); client.HasCode(err, client.CodePurged) {
+				purgedCount++
+			}
+		}
+		require.Equal(t, purgedCount, countTombstones())
+		require.Less(t, earlierCount, purgedCount, "no purge was undecided")
 	}, withOneShard)
 }

@@ -21,9 +21,7 @@ import (
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/export"
 	"serafin.example/store/internal/cli/provision"
-	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/domain/auth"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -176,49 +174,16 @@ func TestMassPurgeIsRecoveredByExportAndIntoNewCluster(t *testing.T) {
 	})
 }
 
-// blockedPurgeCounter counts the notes of a run that report an envelope as unreadable whose purge has got no answer.
-// A purge that is in flight when the other site fails blocks its envelope until that site returns.
-type blockedPurgeCounter struct {
-	scenario *scenario.Scenario
-	count    atomic.Int64
-}
-
-func (c *blockedPurgeCounter) Write(note []byte) (int, error) {
-	if strings.Contains(string(note), ": unreadable: ") && len(c.scenario.ListOperations(0, func(operation *history.Operation) bool {
-		return operation.Kind == history.Purge && operation.IsRetryable() && operation.MayHaveApplied() && strings.HasPrefix(string(note), "envelope "+operation.EnvelopeID)
-	})) > 0 {
-		c.count.Add(1)
-	}
-	return len(note), nil
-}
-
 func TestWipedSitesAreRestoredFromBackupThatFollowedFailovers(t *testing.T) {
-	checkBackupThroughFailovers(t, true)
-}
-
-func TestBackupIsCompleteDuringEachOutage(t *testing.T) {
-	knownbug.AllowFailure(t, "K34", blockedPurgeMessage)
-	checkBackupThroughFailovers(t, false)
-}
-
-const blockedPurgeMessage = "a purge in flight keeps each run incomplete"
-
-func checkBackupThroughFailovers(t *testing.T, excusesBlockedPurges bool) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		f := newBackupFixture(t)
 		var completeRunCount, scannedShardCount atomic.Int64
 		session := f.newSession(s.Cluster)
-		var isSiteDown atomic.Bool
-		blockedPurges := &blockedPurgeCounter{scenario: s}
-		session.Concurrency, session.Notes = 32, io.MultiWriter(session.Notes, blockedPurges)
+		session.Concurrency = 32
 		stopFollowing := s.RunInBackground(func(ctx context.Context) {
 			if err := session.FollowCluster(ctx, backup.RunOptions{}, time.Second, func(report backup.Report, err error) {
-				blockedCount := blockedPurges.count.Swap(0)
-				lacksOnlyBlockedPurges := isSiteDown.Load() && blockedCount > 0 && blockedCount == report.Counts[backup.OutcomeFailed]
-				if scannedShardCount.Add(report.Counts[backup.OutcomeScannedShards]); err == nil || lacksOnlyBlockedPurges && excusesBlockedPurges {
+				if scannedShardCount.Add(report.Counts[backup.OutcomeScannedShards]); err == nil {
 					completeRunCount.Add(1)
-				} else if lacksOnlyBlockedPurges {
-					t.Log(blockedPurgeMessage)
 				}
 			}); err != nil {
 				t.Error(err)
@@ -238,11 +203,9 @@ func checkBackupThroughFailovers(t *testing.T, excusesBlockedPurges bool) {
 		waitForNewRun()
 		shardCount := scannedShardCount.Load()
 		for _, sites := range [][2]string{{"a", "b"}, {"b", "a"}} {
-			isSiteDown.Store(true)
 			s.InjectFaults("kill " + sites[0])
 			s.WaitForActions(client.SingleSite, sites[1])
 			waitForNewRun()
-			isSiteDown.Store(false)
 			s.InjectFaults("start " + sites[0])
 			s.WaitForRecovery()
 			waitForNewRun()

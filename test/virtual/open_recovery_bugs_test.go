@@ -161,6 +161,9 @@ func TestCreateInFlightBesideAnImportIsAcceptedByAnIsolatedSite(t *testing.T) {
 			defer imports.Wait()
 			defer cancel()
 			api := s.NewSiteClient("a")
+			// A token's first import waits for its audit record, which would be behind the create.
+			_, err := api.ImportEnvelope(ctx, newImportRequest("0", client.StatusCompleted))
+			require.NoError(t, err)
 			s.InjectFaults("hold bulk")
 			for range importCount {
 				imports.Go(func() {

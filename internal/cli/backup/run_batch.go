@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cli/backup/clusterapi"
 	"serafin.example/store/internal/cli/backup/repository"
 	"serafin.example/store/internal/domain/backupapi"
 )
@@ -58,6 +59,14 @@ func getReadVersion(record *backupapi.Record) uint32 {
 	return uint32(len(record.GetSteps()))
 }
 
+// takeUndecidedPurge returns and clears a field that no repository stores. record may be nil.
+func takeUndecidedPurge(record *backupapi.Record) (isUndecided bool) {
+	if isUndecided = record.GetHasUndecidedPurge(); isUndecided {
+		record.HasUndecidedPurge = false
+	}
+	return isUndecided
+}
+
 // startEnvelope copies an envelope in the background, once per batch. listed is nil if its entry has not been read.
 func (s *shardRun) startEnvelope(ctx context.Context, site ids.Site, key ids.EnvelopeKey, listedVersions [2]uint32, listed *repository.Entry) error {
 	if task := s.batch[key]; task != nil {
@@ -76,11 +85,12 @@ func (s *shardRun) startEnvelope(ctx context.Context, site ids.Site, key ids.Env
 		if err != nil {
 			return err
 		}
-		record, err := s.Cluster.ReadRecord(ctx, site, key)
+		record, err := s.Cluster.ReadRecord(clusterapi.AllowUndecidedPurge(ctx), site, key)
 		if err != nil {
 			return err
 		}
 		task.readVersion = getReadVersion(record)
+		takeUndecidedPurge(record)
 		return s.copyEnvelope(ctx, site, entry, record)
 	})
 }
@@ -102,11 +112,13 @@ func (s *shardRun) rereadEnvelope(ctx context.Context, site ids.Site, key ids.En
 	if err != nil {
 		return err
 	}
-	record, err := s.Cluster.ReadRecordAtSite(ctx, site, key)
+	record, err := s.Cluster.ReadRecordAtSite(clusterapi.AllowUndecidedPurge(ctx), site, key)
 	if err != nil {
 		return ctx.Err()
 	}
-	if err = s.copyEnvelope(ctx, site, entry, record); err == nil || isVanished(err) {
+	// With an undecided purge the task stays pending, so that a later run stores the tombstone.
+	isUndecided := takeUndecidedPurge(record)
+	if err = s.copyEnvelope(ctx, site, entry, record); !isUndecided && (err == nil || isVanished(err)) {
 		task.listedVersions[site], task.readVersion = 0, getReadVersion(record)
 	}
 	return err

@@ -90,10 +90,12 @@ type Record struct {
 	// An ids.EnvelopeKey.
 	EnvelopeKey []byte `protobuf:"bytes,1,opt,name=envelope_key,json=envelopeKey,proto3" json:"envelope_key,omitempty"`
 	// The final steps from version 1. Empty if the envelope is purged.
-	Steps         []*RecordStep `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
-	Tombstone     *Tombstone    `protobuf:"bytes,3,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Steps     []*RecordStep `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
+	Tombstone *Tombstone    `protobuf:"bytes,3,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	// Only in the answer to a request with UndecidedPurgeHeader: the steps are followed by a purge that may take effect.
+	HasUndecidedPurge bool `protobuf:"varint,4,opt,name=has_undecided_purge,json=hasUndecidedPurge,proto3" json:"has_undecided_purge,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -145,6 +147,13 @@ func (x *Record) GetTombstone() *Tombstone {
 		return x.Tombstone
 	}
 	return nil
+}
+
+func (x *Record) GetHasUndecidedPurge() bool {
+	if x != nil {
+		return x.HasUndecidedPurge
+	}
+	return false
 }
 
 type RecordStep struct {
@@ -631,11 +640,12 @@ var File_internal_domain_backupapi_backup_proto protoreflect.FileDescriptor
 
 const file_internal_domain_backupapi_backup_proto_rawDesc = "" +
 	"\n" +
-	"&internal/domain/backupapi/backup.proto\x12\x11serafin.backup.v1\x1a%internal/domain/custody/custody.proto\x1a'internal/domain/envelope/envelope.proto\"\x9c\x01\n" +
+	"&internal/domain/backupapi/backup.proto\x12\x11serafin.backup.v1\x1a%internal/domain/custody/custody.proto\x1a'internal/domain/envelope/envelope.proto\"\xcc\x01\n" +
 	"\x06Record\x12!\n" +
 	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\x123\n" +
 	"\x05steps\x18\x02 \x03(\v2\x1d.serafin.backup.v1.RecordStepR\x05steps\x12:\n" +
-	"\ttombstone\x18\x03 \x01(\v2\x1c.serafin.backup.v1.TombstoneR\ttombstone\"\x9b\x01\n" +
+	"\ttombstone\x18\x03 \x01(\v2\x1c.serafin.backup.v1.TombstoneR\ttombstone\x12.\n" +
+	"\x13has_undecided_purge\x18\x04 \x01(\bR\x11hasUndecidedPurge\"\x9b\x01\n" +
 	"\n" +
 	"RecordStep\x12-\n" +
 	"\x04step\x18\x01 \x01(\v2\x19.serafin.envelope.v1.StepR\x04step\x12+\n" +

@@ -31,6 +31,8 @@ const (
 	ScanParameter = "request"
 	// ComparisonHeader marks a read that belongs to the comparison of a whole shard. A node with live steps paces those more than others.
 	ComparisonHeader = "Serafin-Backup-Comparison"
+	// UndecidedPurgeHeader asks for the steps of an envelope instead of 503 if its purge awaits a site that is gone.
+	UndecidedPurgeHeader = "Serafin-Backup-Undecided-Purge"
 	// SignatureParameter is the query parameter without which a Record that has no seal is not restored.
 	SignatureParameter = "signature"
 	// HashParameter is the query parameter for the SHA-256 of a file.

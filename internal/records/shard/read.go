@@ -41,7 +41,9 @@ func (p *readPacer) admitRead(now time.Time, size int) bool {
 
 func (e *operationEvaluator) evaluateRead(o *operation) {
 	target := e.machine.histories.getCompactHistory(o.key)
-	if target.isPurgeOrdered() {
+	ignoresPurge := o.RecordRange.GetAllowsUndecidedPurge() && !o.isForwarded && e.peer.isAbsent &&
+		target.purge != nil && !e.protocol.IsAtBothSites(*target.purge, e.peer.getEvidence())
+	if target.isPurgeOrdered() && !ignoresPurge {
 		e.answerPurged(o, target)
 		return
 	}
@@ -71,6 +73,7 @@ func (e *operationEvaluator) evaluateRead(o *operation) {
 		e.operations.parkOperation(o)
 	default:
 		record := e.loadRecordPage(target, afterVersion, lastVersion, maxSize)
+		record.HasUndecidedPurge = ignoresPurge
 		// The read waits for the steps that it found, not for later ones.
 		e.operations.awaitFinality(o, target, lastVersion, func() { e.operations.finishOperation(o, &Result{Record: record}) })
 	}

@@ -145,7 +145,7 @@ func (s *BackupServer) scanShard(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *BackupServer) readRecord(writer http.ResponseWriter, request *http.Request, key ids.EnvelopeKey) error {
-	record, err := s.Store.ReadBackupRecord(request.Context(), key)
+	record, err := s.Store.ReadBackupRecord(request.Context(), key, request.Header.Get(backupapi.UndecidedPurgeHeader) != "")
 	if failure, ok := errors.AsType[*problem.Error](err); ok && failure.Reason == problem.ReasonEnvelopeMissing {
 		return problem.Errorf(problem.NotFound, "%s", failure.Detail)
 	} else if err != nil {

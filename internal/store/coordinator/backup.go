@@ -26,16 +26,19 @@ func (s *EnvelopeService) ScanShard(ctx context.Context, id ids.Shard, request *
 }
 
 // ReadBackupRecord is a fresh read that returns the tombstone of a purged envelope. It does not check the files.
-func (s *EnvelopeService) ReadBackupRecord(ctx context.Context, key ids.EnvelopeKey) (*backupapi.Record, error) {
+// allowsUndecidedPurge is as in shard.RecordRange.
+func (s *EnvelopeService) ReadBackupRecord(ctx context.Context, key ids.EnvelopeKey, allowsUndecidedPurge bool) (*backupapi.Record, error) {
 	if err := s.checkNotFencedOrIsolated(); err != nil {
 		return nil, err
 	}
 	record := &backupapi.Record{EnvelopeKey: key[:]}
 	var page *shard.Record
 	readPage := func(versions *shard.RecordRange) (_ []*envelope.Step, err error) {
+		versions.AllowsUndecidedPurge = allowsUndecidedPurge
 		if page, err = s.readRecordPage(ctx, key, versions, 0); err != nil {
 			return nil, err
 		}
+		record.HasUndecidedPurge = record.HasUndecidedPurge || page.GetHasUndecidedPurge()
 		steps, err := page.DecodeBackupSteps()
 		record.Steps = append(record.Steps, steps...)
 		return (&backupapi.Record{Steps: steps}).GetChain(), err

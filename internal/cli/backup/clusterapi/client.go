@@ -78,6 +78,13 @@ func (c *Client) Close() { c.transport.(*http.Transport).CloseIdleConnections() 
 
 type comparisonKey struct{}
 
+type undecidedPurgeKey struct{}
+
+// AllowUndecidedPurge returns a context whose requests have backupapi.UndecidedPurgeHeader.
+func AllowUndecidedPurge(ctx context.Context) context.Context {
+	return context.WithValue(ctx, undecidedPurgeKey{}, true)
+}
+
 // MarkComparison returns a context whose requests have backupapi.ComparisonHeader.
 func MarkComparison(ctx context.Context) context.Context {
 	return context.WithValue(ctx, comparisonKey{}, true)
@@ -189,6 +196,9 @@ func (c *Client) sendToNode(ctx context.Context, baseURL string, r request) (_ i
 	outgoing.Header.Set("Authorization", "Bearer "+c.token)
 	if ctx.Value(comparisonKey{}) != nil {
 		outgoing.Header.Set(backupapi.ComparisonHeader, "true")
+	}
+	if ctx.Value(undecidedPurgeKey{}) != nil {
+		outgoing.Header.Set(backupapi.UndecidedPurgeHeader, "true")
 	}
 	if r.body != nil {
 		outgoing.Header.Set(commanddeadline.HeaderName, time.Now().Add(commandLifetime).UTC().Format(time.RFC3339))
