@@ -6,7 +6,7 @@
 
 **Cause.** That of [SR1](../return-at-peak.md), which has two parts. The lasting one was [JF6](backlog-saturates-returning-site.md), and is fixed.
 The other is a burst in the first seconds. The gate fetches the files of the steps that were in flight at the outage, and each open envelope needs its earlier files for its next `two_site` receipt.
-In the tester's script the returning site received about 8 MB of fetches and, by an estimate from its counters, 16 MB of pushes in 2.5 s, while live traffic left 5 MB/s. The paced backlog took under 1 MB.
+In the tester's script the returning site received about 8 MB of fetches and, by an estimate from its counters, 11 MB of pushes in 2.5 s, while live traffic left 5 MB/s. The paced backlog took under 1 MB.
 
 **Open.** With JF6's rules the script's longest wait was 4.6 s, against 6.7 s without (one run each, a busy machine). These were tried in virtual time, with three runs each, and not kept:
 

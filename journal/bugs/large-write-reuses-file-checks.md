@@ -8,5 +8,6 @@
 
 **Open.** Without the reuse, such an envelope could never be signed. A read instead waits for its check, but a write's timeouts also end its waits for leaders and the other site.
 Planned rule: pass the identity of the request with each check, at both sites, and reuse only checks that began after its first attempt.
+Reusing only the checks of a lookup that timed out was rejected on paper: a seal has three checks in series, each of which can finish while their sum does not.
 
 **Test**, allowed to fail. `TestWriteBeyondItsBudgetFindsRecentDamage`.

@@ -11,6 +11,6 @@ Pushes and fetches share one claim. The backlog has another, so that no request 
 
 **Rejected.** Routing all transfers through one node. That node would need each caller's bases, archive hints and budgets.
 
-**Test.** `TestDocumentOfABulkSendCrossesTheLinkOnceInACatchUp` counted 18.6 MB on the link for a document of 4 MiB before the fix, and allows 8 MiB. In the tester's script the longest wait was 3.5 s (one run).
+**Test.** `TestDocumentOfABulkSendCrossesTheLinkOnceInACatchUp` counted 18.6 MB on the link for a document of 4 MiB before the fix, and allows 8 MiB. In the tester's script the longest wait was 2.9 to 4.6 s, against 7.4 to 9.8 s before (four runs each, a busy machine). In both builds, some runs had `single_site` receipts in the first 1.2 s after the return.
 
 **Cost.** One more round trip for the push of a large file, and up to 100 ms for a node that has waited. Smaller files still cross once per node that needs them at the same time.
