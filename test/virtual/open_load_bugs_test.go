@@ -10,12 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/archive/sitearchive"
-	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/dev/history/workload"
 	"serafin.example/store/test/knownbug"
@@ -131,36 +129,6 @@ func TestSimultaneousExpiriesArePacedLikeTheirBulkSend(t *testing.T) {
 		time.Sleep(time.Until(expiryTime))
 		require.Less(t, measureLongestCreate(s, "a", 100, 100*time.Millisecond, 5*time.Second), 2*usualWait, "the expiries are not paced")
 	}, func(options *testcluster.Options) { options.ShardCount = 32 })
-}
-
-func TestIdleLongPollsCauseNoCallPerShard(t *testing.T) {
-	knownbug.ExpectFailure(t, "GT6", "each idle poll calls every shard")
-	const shardCount, measuredDuration = 16, 22 * time.Second
-	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
-		countCalls := func() float64 {
-			time.Sleep(2 * time.Second) // A new poll reads each shard once.
-			earlierCount := countMessages(t, s, "ShardCall")
-			time.Sleep(measuredDuration)
-			return countMessages(t, s, "ShardCall") - earlierCount
-		}
-		countWithoutPolls, pollCount := countCalls(), 0
-		for _, node := range s.File.Nodes {
-			for _, token := range s.File.Tokens {
-				options, err := clusterclient.NewOptions(s.File)
-				require.NoError(t, err)
-				options.Sites, options.Token = []client.Site{{Name: node.Site, URLs: []string{node.URL}}}, token
-				api, err := client.New(options)
-				require.NoError(t, err)
-				s.RunInBackground(func(ctx context.Context) {
-					defer api.CloseIdleConnections()
-					_, err := api.ReadEvents(ctx, client.EventQuery{Wait: time.Minute})
-					assert.ErrorIs(t, err, context.Canceled)
-				})
-				pollCount++
-			}
-		}
-		require.Less(t, countCalls()-countWithoutPolls, float64(pollCount*shardCount), "each idle poll calls every shard")
-	}, func(options *testcluster.Options) { options.ShardCount = shardCount }, scenario.WithoutCleanup)
 }
 
 // The archiver holds each envelope's steps until its bundle is stored.

@@ -37,6 +37,8 @@ type feedServer struct {
 	awaited map[ids.Tenant]awaitedStep
 	// All watches end at deadline, which is the zero time if they must end at once.
 	deadline time.Time
+
+	subscriptionTable
 }
 
 // awaitedStep also ends its watches at deadline, so that their readers find out whether it holds back final steps.
@@ -47,6 +49,10 @@ type awaitedStep struct {
 
 // handleFeedRequest confirms the leadership, because a deposed leader may lack steps, or the purge that removes an event's ids.
 func (f *feedServer) handleFeedRequest(request *FeedRequest, reply func(*Reply)) {
+	if request.Subscription != nil {
+		f.proposer.runAsLeader(func() { f.serveSubscription(request.Subscription, reply) })
+		return
+	}
 	if !request.isValid() {
 		reply(&Reply{IsRefused: true})
 		return
@@ -127,14 +133,17 @@ func (f *feedServer) startFeedWatch(request *FeedRequest, reply func(*Reply)) {
 		reply(&Reply{FeedPage: &FeedPage{}, IsRefused: len(page.Events) == 0})
 		return
 	}
-	if f.replyCount == 0 {
-		f.replies, f.awaited = map[ids.Tenant][]func(*Reply){}, map[ids.Tenant]awaitedStep{}
-		f.deadline = f.now.Add(FeedWatchTimeout)
-	}
-	f.replies[tenant], f.replyCount = append(f.replies[tenant], reply), f.replyCount+1
-	if tentative != nil {
+	if f.holdWatch(tenant, reply); tentative != nil {
 		f.awaitStep(*tentative)
 	}
+}
+
+func (f *feedServer) holdWatch(tenant ids.Tenant, reply func(*Reply)) {
+	if f.replyCount == 0 {
+		f.replies, f.awaited = map[ids.Tenant][]func(*Reply){}, map[ids.Tenant]awaitedStep{}
+		f.deadline = f.environment.GetTime().Add(FeedWatchTimeout)
+	}
+	f.replies[tenant], f.replyCount = append(f.replies[tenant], reply), f.replyCount+1
 }
 
 // awaitStep keeps the earlier of two steps of one log, which becomes final first.
@@ -146,7 +155,7 @@ func (f *feedServer) awaitStep(step writtenStep) {
 }
 
 func (f *feedServer) observeOutcome(result *outcome) {
-	if f.replyCount == 0 {
+	if f.activateIdleWatches(result); f.replyCount == 0 {
 		return
 	}
 	if result.hasRemovedSteps {
@@ -160,6 +169,7 @@ func (f *feedServer) observeOutcome(result *outcome) {
 }
 
 func (f *feedServer) advanceFeedWatches() {
+	defer f.advanceSubscriptions()
 	if f.replyCount == 0 {
 		return
 	}

@@ -5,6 +5,7 @@ package coordinator
 import (
 	"context"
 	"serafin.example/store/internal/archive/sitearchive"
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/liveness"
 	"serafin.example/store/internal/cluster/sitemap"
@@ -83,6 +84,7 @@ func New(options Options) *Coordinator {
 		Service: query.NewService(query.Options{
 			ClusterID: options.ClusterID, Site: view.site, ShardCount: options.ShardCount, Admission: options.Admission,
 			Shards: options.Shards, SubmitOperation: shards.submitOperation, CheckServing: view.checkNotFencedOrIsolated, CountNodes: view.countNodes,
+			CanSubscribe: func() bool { return options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) },
 		}),
 		BulkSender:       &BulkSender{shards, envelopes, scheduler},
 		SiteController:   newSiteController(view, status, records),

@@ -62,7 +62,11 @@ type feedResult struct {
 // ReadFeed implements storeapi.Store.
 func (s *Service) ReadFeed(ctx context.Context, tenant ids.Tenant, query storeapi.FeedQuery) (storeapi.FeedPage, error) {
 	key := feedReadKey{tenant, query.Cursor, query.Limit, query.Wait > 0 && query.Cursor != storeapi.CursorNow}
-	return s.feedReads.readPage(ctx, key, query, s.runFeedRead)
+	page, err := s.feedReads.readPage(ctx, key, query, s.runFeedRead)
+	if err == nil && key.isLongPoll && len(page.Events) == 0 {
+		page.HasMore = page.HasMore || slices.ContainsFunc(s.subscriptions, func(each *shardSubscription) bool { return each.isFailing.Load() })
+	}
+	return page, err
 }
 
 // runFeedRead returns from a long poll only with events or an error.
@@ -225,11 +229,11 @@ func (r *feedRead) readAllShards(ctx context.Context) (hasEvents bool, err error
 // waitForEvents returns when a shard has events. It fails once a shard has failed its reads for about shardhost.OperationTimeout.
 // Meanwhile it keeps hasMore at the value for an empty page.
 func (r *feedRead) waitForEvents(ctx context.Context, hasMore *atomic.Bool) error {
-	defer r.feedWatches.removeReader(r)
+	defer r.stopWatching()
 	hasMoreByShard := make([]bool, len(r.pages))
 	for id, page := range r.pages {
 		hasMoreByShard[id] = mayOmitEvents(page)
-		r.feedWatches.addReader(ctx, r, ids.Shard(id))
+		r.watchShard(ctx, ids.Shard(id))
 	}
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
@@ -248,6 +252,8 @@ func (r *feedRead) waitForEvents(ctx context.Context, hasMore *atomic.Bool) erro
 				*failureTime = time.Time{}
 			}
 			switch {
+			case result.err != nil:
+				return result.err
 			case !failureTime.IsZero() && time.Since(*failureTime) >= shardhost.OperationTimeout-shardhost.ReplyMargin:
 				return problem.Unavailablef(problem.ReasonNoQuorum, "shard %d has no working leader at site %s", result.shard, r.options.Site)
 			case result.page == nil:
@@ -255,7 +261,7 @@ func (r *feedRead) waitForEvents(ctx context.Context, hasMore *atomic.Bool) erro
 			case result.page.IsCursorLost:
 				return errCursorLost
 			case len(result.page.Events) == 0:
-				r.feedWatches.addReader(ctx, r, result.shard)
+				r.watchShard(ctx, result.shard)
 			default:
 				r.eventReadTime = result.callTime
 				return nil
@@ -267,6 +273,22 @@ func (r *feedRead) waitForEvents(ctx context.Context, hasMore *atomic.Bool) erro
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+}
+
+// watchShard leads to a result without a page once the shard may have events.
+func (r *feedRead) watchShard(ctx context.Context, id ids.Shard) {
+	if r.options.CanSubscribe() {
+		r.subscriptions[id].addReader(ctx, r)
+	} else {
+		r.feedWatches.addReader(ctx, r, id)
+	}
+}
+
+func (r *feedRead) stopWatching() {
+	r.feedWatches.removeReader(r)
+	for _, subscription := range r.subscriptions {
+		subscription.removeReader(r)
 	}
 }
 
