@@ -11,6 +11,8 @@ const (
 	stampInterval = 20 * time.Millisecond
 	// maxStampAge bounds the time from a stamp to the write that follows it. A restore of the file takes longer.
 	maxStampAge = 200 * time.Millisecond
+	// maxRenewalCount bounds the stamps that follow one write on a machine that keeps stalling.
+	maxRenewalCount = 3
 )
 
 // invalidStamp matches no file. It differs from the zeros in the file of a release that wrote no stamp.
@@ -61,7 +63,8 @@ func (f *StampedFile) StartStamping() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.isStamping = true
-	f.renewStampLocked()
+	f.renewStampLocked(stampInterval)
+	f.renewStalledStampLocked()
 }
 
 // ReadRecord is File.ReadRecord.
@@ -71,8 +74,9 @@ func (f *StampedFile) ReadRecord(index int) Record { return f.file.ReadRecord(in
 func (f *StampedFile) WriteRecord(index int, record Record) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.renewStampLocked()
-	if f.file.WriteRecord(index, record); f.file.hasFailed.Load() && !f.isInvalidated {
+	f.renewStampLocked(stampInterval)
+	f.file.WriteRecord(index, record)
+	if f.renewStalledStampLocked(); f.file.hasFailed.Load() && !f.isInvalidated {
 		f.invalidateLocked()
 	}
 }
@@ -88,11 +92,18 @@ func (f *StampedFile) invalidateLocked() {
 	}
 }
 
-func (f *StampedFile) renewStampLocked() {
+// renewStalledStampLocked follows a write. If that has stalled, the file's change time would look like that of a restore.
+func (f *StampedFile) renewStalledStampLocked() {
+	for range maxRenewalCount {
+		f.renewStampLocked(maxStampAge / 2)
+	}
+}
+
+func (f *StampedFile) renewStampLocked(minAge time.Duration) {
 	if !f.isStamping || f.isInvalidated {
 		return
 	}
-	if now := time.Now().UnixNano(); time.Duration(now-f.lastStampTime).Abs() >= stampInterval {
+	if now := time.Now().UnixNano(); time.Duration(now-f.lastStampTime).Abs() >= minAge {
 		f.lastStampTime = now
 		f.file.WriteRecord(f.stampIndex, Record{f.bootHash, f.inode, uint64(now)})
 	}
