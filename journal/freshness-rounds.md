@@ -31,6 +31,7 @@ Only the last was built.
 ## What it does not cover
 
 - A request that the other site forwards passes a round only there. A replaced or fenced leader can receive it. Only the cross-site protocol guards that answer, and no test of this rule covers it.
+- A site that was suspended or restored as a whole needs the [outside round](bugs/time-after-suspension.md#the-outside-round).
 - A node that was paused before the cluster reached version 6 makes no round until it hears of that version.
 - A quorum under one list of members need not intersect one under a list that is several changes later. A node would have to miss those changes together with a quorum of the old members, and each member command needs such a quorum.
 

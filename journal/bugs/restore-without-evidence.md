@@ -80,10 +80,19 @@ It costs no message, and about 25 bytes per publication and answer. `TestNodeTha
 since the copy therefore completes no further round while most of its site is not restored, and stops. So does one whose later writes were published to a node that answers.
 `TestNodeThatIsRestoredWithItsMemoryCompletesNoFreshnessRound` shows both under a real tracker. No process was restored with its memory.
 
-**What remains.** A restored majority confirms itself. The replicas of a restored minority answer the calls of other nodes, which pass no round at the restored node; a round at the leader would cover them, at a second round trip for every request, and was not tried.
-In both cases the node answers until an observer first replies. Until then it has the memory and messages of a node that was never restored, and whose observers are slow or cut.
-A rule that withholds the answer does so in a link cut without the witness too, which breaks A2 for creates and A10 for steps under a grant. `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers` is expected to fail.
-A wait for the witness with a timeout would only narrow it, since a restored machine has stale connections. That changes finality, and was not tried.
+**A restored majority** confirms itself. An earlier argument said that a rule which withholds the answer would also do so in a link cut without the witness. A model that did not write it checked it:
+that holds only for a site that is known to be isolated. So the [outside round](time-after-suspension.md#the-outside-round) carries the marker and the counter too, and a node that it convicts answers nothing and stops.
+`TestSiteThatIsRestoredWithItsMemoryCompletesNoOutsideRound` shows that under a real tracker.
+
+Such a node would also reuse the numbers of its holds' placements, so a `PUT` could count as the repeat of a released one, and get 204. That was found by reading. Every write other than a step or an upload
+now waits for the round before it begins: `TestOnlyALocalReadWithALongLivedTokenPrecedesTheOutsideRound`.
+
+**What remains.**
+
+- A restored site that reaches neither the other site nor the witness. It has the memory and messages of an isolated site, which must accept creates.
+- Downloads, session reads and other local reads with a long-lived token start the round, but do not wait for it. They can be stale for one round trip.
+- The replicas of a restored minority answer the calls of other nodes, which pass no round at the restored node, until an observer first replies. The argument does not cover this.
+  A round before each such call would cover it, at a round trip inside the site for every Raft message, and was not tried. `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers` is expected to fail.
 
 A copy of a node that starts beside the original, and reaches an observer, publishes a later run. The original then stops, and restarts as an old disk. That is kept: the observer
 sees the same after a restore to before a restart, and the copy may have voted under the node's id.

@@ -61,21 +61,42 @@ The dispute ends when a majority of two locations includes that site. A first ve
 **Cost.** If the wall and steady clocks of a whole site jump forward, both sites refuse steps, and tokens that expire within the jump get 401, until those clocks are set. If that site dies first,
 the dispute lasts until it returns or the other site's nodes restart. A wrong time server moves no steady clock, and still changes nothing.
 
+## The outside round
+
+An earlier argument said that the rest needs an outside reply before each request, and so a second round trip. Such a round had passed the tests, and was dropped: without the witness and at a load average
+of 400 to 600, the median action took 221 and 376 ms instead of 132 and 78. A model that did not write the argument checked it. It holds for the *time of a step*, which is hashed before the step leaves the site.
+It does not hold for an *answer*, which can wait for a round that runs beside the request.
+
+**Fix.** From cluster version 6, each request starts an [outside round](../../docs/architecture.md#freshness-rounds). It calls two nodes of the other site, and the witness too after 250 ms, or alone if that site is gone.
+So a witness that was suspended too does not end it. A reply whose time is ahead starts a comparison of all clocks, and the token is judged again.
+
+- A write carries the expiry of its token to the leader, which appends no step from that time on. That stops a write that a resumed site forwards, and one that it appends again after a takeover.
+- An attached leader that reaches the witness appends at once, because the peer has then taken over during any long pause, which voids the step. Every other leader first waits for a round.
+
+**Tests.** `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep`, `TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension` and `TestResumedSiteAppliesNoWriteOfATokenThatExpiredDuringItsSuspension`.
+The first now waits until site a has noticed the loss of the witness. Its former schedule is the first case below. The files `outside_round_test.go` and `freshness/outside_test.go` have the rules.
+
+**Cost.** A normal create or action keeps its one round trip. Two calls cross the link per round, and a node starts at most 250 rounds per second. One more round trip is taken by:
+
+- a step while a site is detached or the witness is out of reach: the longest of 100 views during a catch-up took 67 ms instead of under 50;
+- a purge, hold, import, bulk send, request for a link, or operator's command, once per request;
+- a default read of a terminal envelope, and a rejection that needed no probe;
+- a download through a link, and any other read whose token expires within 8 days.
+
+Those requests wait for 250 ms more until a lost site is found gone, and for the verdict when their site becomes isolated. The CPU time was not measured.
+
+**What failed.** The first version made every read wait. A download then took 31 ms instead of about 1, session reads lost their purpose, and a flood got its 429 only after the round.
+So local reads wait only near their token's expiry, and the wait follows admission.
+
 ## What remains
 
-| Case | Twin with the same memory and messages | What a fix breaks |
+| Case | Twin with the same memory and messages | What a fix costs |
 | --- | --- | --- |
-| A step before the first round after the pause is backdated, and a token with over 1 h left works | The site was never paused | The time is hashed into the step before it leaves the site, so an outside reply must precede each request. Without the witness that is a second round trip between the sites: A11. |
-| The witness was paused too, and its reply ends the first round, so an action can pass an expiry | Neither was paused | Only the other site's reply can tell: A11 also with the witness, and A1 if that site is dead. |
-| No reachable process kept running | An isolated site that was never paused | It would refuse creates: A2. |
-| Most clocks stopped, at both sites | The clocks of the few other machines jumped | A minority of machines could stop both sites, against the guarantee that the median decides. |
+| The witness fails within 0.6 s before the pause or before the takeover, or is paused too, or the other site fails before its takeover. Steps on envelopes without `expires_at` are then backdated until the leader's next round, also those of an expired token, whose answer is withheld. | The site was never paused | A second round trip for every step at its home, by making `isSuspensionVoidable` false; or a new rule by which a site voids its own shipped steps. |
+| A pause that ends before the other site's verdict, after about 1.3 s, backdates such steps by that much. | The same | The same |
+| An upload with an expired token is stored before its round ends. It gets 503, and cleanup deletes it. | The same | A second round trip for every upload |
+| A download or session read accepts a token that expired during a pause of over 8 days, until the first round ends. | The same | A round trip for every download |
+| No reachable process kept running | An isolated site that was never paused | It would refuse creates. |
+| Most clocks stopped, at both sites | The clocks of the few other machines jumped | A minority of machines could stop both sites. |
 
-The first row was tried: with a round before every step and every token, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep` and `TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension` pass.
-It was not kept, because it ends A11 for every action, and stops every request for up to 3 s when a site becomes isolated. Both tests are expected to fail.
-`serafin bench --rate 100` for 5 s without the witness, in alternate runs at a load average of 400 to 600 on 32 cores:
-
-| p50 in ms | Without it | With that round |
-| --- | --- | --- |
-| Create or signature | 132, 78 | 221, 376 |
-| Read | 57, 43 | 101, 149 |
-| Download | 14, 7 | 64, 90 |
+`TestSiteThatIsSuspendedAsTheWitnessFailsBackdatesNoStep` shows the first case, and is expected to fail.

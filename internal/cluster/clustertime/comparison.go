@@ -63,16 +63,21 @@ func (c *Clock) HasDeadlinePassed(deadline time.Time) bool {
 
 // JudgeDeadline does not wait. isDisputed means that deadline has passed by the time of one location, and not by that of another.
 func (c *Clock) JudgeDeadline(deadline time.Time) (hasPassed, isDisputed bool) {
-	latest, earliest := cmp.Or(c.latest.Load(), &estimate{}), c.GuessEarliestTime()
+	latest, earliest := cmp.Or(c.latest.Load(), &estimate{}), c.GetEarliestReportedTime()
 	if !earliest.Add(latest.disputedLead).Before(deadline) {
 		return true, false
 	}
-	disputedSpan := latest.getContestedLag() + latest.dispute.lead
-	return false, !earliest.Add(disputedSpan).Before(deadline)
+	return false, !earliest.Add(c.GetDisputedSpan()).Before(deadline)
 }
 
-// GuessEarliestTime is GuessTime, unless another location has shown an earlier time and no second one confirms it.
-func (c *Clock) GuessEarliestTime() time.Time {
+// GetDisputedSpan returns the time between the earliest and the latest report that no two locations have outvoted.
+func (c *Clock) GetDisputedSpan() time.Duration {
+	latest := cmp.Or(c.latest.Load(), &estimate{})
+	return latest.getContestedLag() + latest.dispute.lead
+}
+
+// GetEarliestReportedTime is GuessTime, unless another location has shown an earlier time and no second one confirms it.
+func (c *Clock) GetEarliestReportedTime() time.Time {
 	return c.GuessTime().Add(-cmp.Or(c.latest.Load(), &estimate{}).getContestedLag())
 }
 

@@ -19,7 +19,7 @@ type OutsideRoundOptions struct {
 	JudgeDeadline func(time.Time) (hasPassed, isDisputed bool)
 }
 
-// suspensionHorizon is the longest suspension that cannot hide an expiry from a request that would otherwise not cross the
+// suspensionHorizon is the longest suspension that cannot hide an expiry from a read that would otherwise not cross the
 // link, such as a download. It includes the longest lifetime of a link.
 const suspensionHorizon = 8 * 24 * time.Hour
 
@@ -34,10 +34,15 @@ func (c *call) startOutsideRound() error {
 	}
 	// A round for which no request waits still stops a node that was restored with its memory.
 	round := options.RequestRound(nil)
-	if hasPassed, isDisputed := options.JudgeDeadline(c.identity.ExpiresAt.Add(-suspensionHorizon)); hasPassed || isDisputed || c.overlapsOutsideRound() {
+	hasPassed, isDisputed := options.JudgeDeadline(c.identity.ExpiresAt.Add(-suspensionHorizon))
+	if hasPassed || isDisputed || c.isWriteRequest() || c.overlapsOutsideRound() {
 		c.outsideRound = round
 	}
 	return nil
+}
+
+func (c *call) isWriteRequest() bool {
+	return c.request.Method != http.MethodGet && c.request.Method != http.MethodHead && c.route.pattern != eventsPattern
 }
 
 // overlapsOutsideRound is true for the requests that usually cross the link anyway. Their handlers write no result
@@ -96,7 +101,7 @@ func (c *call) confirmOutcome(outcome error) error {
 	switch err := c.finishOutsideRound(); {
 	case err == nil:
 		return outcome
-	case outcome == nil && c.request.Method != http.MethodGet && c.route.pattern != eventsPattern:
+	case outcome == nil && c.isWriteRequest():
 		return problem.Unavailablef(problem.ReasonOutcomeUnknown, "the request may have taken effect, but its result is withheld: %v", err)
 	default:
 		return err

@@ -70,6 +70,31 @@ func TestNoAnswerPrecedesTheOutsideRound(t *testing.T) {
 	}
 }
 
+// A node that was restored with its memory would reuse the number of a released placement, and answer 204 without a hold.
+func TestOnlyALocalReadWithALongLivedTokenPrecedesTheOutsideRound(t *testing.T) {
+	f := newFixture(t)
+	var hasRoundEnded atomic.Bool
+	hasRoundEnded.Store(true)
+	f.limits.progressTimeout = time.Second
+	f.options.OutsideRounds = OutsideRoundOptions{
+		RequestRound: func(func()) <-chan struct{} {
+			if hasRoundEnded.Load() {
+				return nil
+			}
+			return make(chan struct{})
+		},
+		JudgeDeadline: func(time.Time) (bool, bool) { return false, false },
+	}
+	f.startServer()
+	path := f.sendRequest(http.MethodPost, envelopesPattern, createJSON, nil).header.Get("Location")
+	hasRoundEnded.Store(false)
+	require.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, documentPath, "", nil).status)
+	require.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, path+"?consistency=session&min_version=1", "", nil).status)
+	hold := f.sendRequest(http.MethodPut, path+"/holds/case", "", nil)
+	require.Equal(t, http.StatusServiceUnavailable, hold.status)
+	require.Contains(t, hold.body, "no process outside this site")
+}
+
 func TestTokenWhoseExpiryIsDisputedGetsNoFinalAnswer(t *testing.T) {
 	f := newFixture(t)
 	var disputedSpan atomic.Int64

@@ -16,6 +16,8 @@ const maxClockError = 5 * time.Second
 type ProgramReport struct {
 	// ClockErrorMilliseconds is the node's wall clock minus the agreed time.
 	ClockErrorMilliseconds int64 `json:"clock_error_ms,omitempty"`
+	// ClockDisputeMilliseconds is the difference between locations that disagree on the time, while no two agree.
+	ClockDisputeMilliseconds int64 `json:"clock_dispute_ms,omitempty"`
 	// DivergedReplicaCount counts the replicas that have computed another state than their leader since the node started.
 	DivergedReplicaCount int64 `json:"diverged_replica_count,omitempty"`
 	// RefusedProcesses lists the members whose programs this node refuses as too old.
@@ -32,9 +34,10 @@ type VersionReport struct {
 func (s *Service) sampleProgram() ProgramReport {
 	isAccepted := func(member ids.NodeID) bool { return !s.options.Transport.IsOutdated(member) }
 	return ProgramReport{
-		DivergedReplicaCount:   s.options.CountDivergedReplicas(),
-		ClockErrorMilliseconds: time.Since(s.options.GetAgreedTime()).Milliseconds(),
-		RefusedProcesses:       slices.DeleteFunc(append(s.options.Members.GetAllNodeIDs(), ids.Witness), isAccepted),
+		DivergedReplicaCount:     s.options.CountDivergedReplicas(),
+		ClockErrorMilliseconds:   time.Since(s.options.GetAgreedTime()).Milliseconds(),
+		ClockDisputeMilliseconds: s.options.GetDisputedSpan().Milliseconds(),
+		RefusedProcesses:         slices.DeleteFunc(append(s.options.Members.GetAllNodeIDs(), ids.Witness), isAccepted),
 	}
 }
 
@@ -53,8 +56,9 @@ func (r *VersionReport) formatVersion() string {
 
 func (l *findingList) addProgramFindings(report *Report) {
 	var refused, diverged []ids.NodeID
+	var disputeMilliseconds int64
 	for _, node := range slices.Concat(report.Sites[ids.SiteA].Nodes, report.Sites[ids.SiteB].Nodes) {
-		refused = append(refused, node.RefusedProcesses...)
+		refused, disputeMilliseconds = append(refused, node.RefusedProcesses...), max(disputeMilliseconds, node.ClockDisputeMilliseconds)
 		if node.DivergedReplicaCount > 0 {
 			diverged = append(diverged, node.Name)
 		}
@@ -62,6 +66,10 @@ func (l *findingList) addProgramFindings(report *Report) {
 			l.addFinding(SeverityWarning, "clock_wrong", "Correct the clock. The node uses the time of the majority meanwhile.",
 				"The clock of %s differs from the others by %+d s.", node.Name, node.ClockErrorMilliseconds/1000)
 		}
+	}
+	if disputeMilliseconds > maxClockError.Milliseconds() {
+		l.addFinding(SeverityWarning, "clock_wrong", "Correct the wrong clocks. Tokens, links and envelopes that expire between the two times get 503 meanwhile.",
+			"The clocks of the sites and the witness that answer differ by %d s, and no two of them agree.", disputeMilliseconds/1000)
 	}
 	if slices.Sort(refused); len(refused) > 0 {
 		l.addFinding(SeverityWarning, "outdated_program", "Install the release that the other nodes run.",

@@ -86,6 +86,8 @@ type Options struct {
 	GetRestoringRepositoryID func() string
 
 	GetAgreedTime func() time.Time
+	// GetDisputedSpan is that of clustertime.Clock.
+	GetDisputedSpan func() time.Duration
 }
 
 // Service works only on request, so it costs nothing while no operator is looking.

@@ -41,7 +41,7 @@ func (n *node) openKeys(stopping <-chan struct{}) error {
 }
 
 func (n *node) getLinkOptions() api.LinkOptions {
-	return api.LinkOptions{GetTime: n.clock.GuessEarliestTime, IsEnabled: func() bool { return n.transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules) }}
+	return api.LinkOptions{GetTime: n.clock.GetEarliestReportedTime, IsEnabled: func() bool { return n.transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules) }}
 }
 
 // addOperatorFeatures completes options with the keys, the diagnostics, the status page and the metrics.
@@ -58,6 +58,7 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 		GetArchiveView:        n.archiver.GetNodeView,
 		GetAuditStatus:        n.auditor.Load().GetStatus,
 		GetAgreedTime:         n.clock.GuessTime,
+		GetDisputedSpan:       n.clock.GetDisputedSpan,
 		GetCertificates:       n.process.GetCertificates,
 		ListExpiringTokens:    n.keys.GetVerifier().ListExpiringTokens,
 	})
