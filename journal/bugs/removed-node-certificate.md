@@ -22,5 +22,9 @@ Site b receives the same messages in both, so b1 answers alike. That leaves two 
 
 Neither was built. Neither would take the seal key from the removed machine, so it must be erased in any case.
 
+**Check by a model that did not write this argument.** It holds for a site that reaches neither the other site nor the witness, for the certificate and for a revoked token, whose command fails in that case.
+It does not cover one process that was paused or down while its own site learned of the removal. That process accepts the certificate until the next exchange of rosters, which others start within about 1 s of finding it up.
+A round before each accepted connection would close that, but a round needs such connections itself, so a starting site would wait forever. It was not built.
+
 **What was fixed.** The command said "removed" and was silent about those processes. It now has every process confirm the roster, and names those that do not
 (`GET /v1/admin/nodes/{name}/removal`). `TestDecommissionNamesProcessesThatMissedRemoval` fails without that. It costs up to 3 s while a process is silent.
