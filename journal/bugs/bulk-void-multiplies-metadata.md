@@ -6,8 +6,9 @@
 
 **Cause.** The limit of the shared members was only in the parser of the bulk send.
 
-**Fix.** The void has the same limit. It stores no row count, so a first request with more than 4.7 KB of metadata lists rows for up to a second before it voids any. Each later page checks the count again.
+**Fix.** From cluster version 6 the void has the same limit. No row count is stored, so a pass with more than 4.7 KB of metadata lists its rows before it voids any.
+The first attempt counted for only a second, which caused [JN1](bulk-void-refuses-after-voiding.md).
 
 **Test.** `TestMetadataOfAVoidHasTheLimitOfSharedMembers`.
 
-**Cost.** Release 0.3 accepted such a void. If the count takes over a second, the 413 comes after some rows are voided; a repeat with less metadata finishes the rest.
+**Cost.** Release 0.3 accepted such a void.

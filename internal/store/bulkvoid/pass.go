@@ -26,7 +26,7 @@ type Store struct {
 	VoidEnvelopes func(context.Context, []ids.EnvelopeID) []error
 	// CheckClient, unless nil, fails if the client no longer waits for the answer.
 	CheckClient func() error
-	// MetadataSize is what each void stores of the request, in bytes.
+	// MetadataSize is what each void stores of the request, in bytes, or 0 for no limit.
 	MetadataSize int
 }
 
@@ -37,22 +37,24 @@ type pass struct {
 	prefetches sync.WaitGroup
 }
 
-// ContinuePass voids open envelopes from cursor on, for about a second. It fails only if it cannot list any, or if
-// Store.MetadataSize is too large for their number.
+// ContinuePass voids open envelopes from cursor on, for about a second. It fails only if it cannot list any, or, before
+// the first void of the pass, if Store.MetadataSize is too large for their number.
 func ContinuePass(ctx context.Context, store Store, bulkSendID []byte, cursor string) (storeapi.BulkVoidReport, error) {
-	counted, err := decodeCursor(cursor)
-	if err != nil {
-		return storeapi.BulkVoidReport{}, err
-	}
 	p, startTime := &pass{Store: store, term: envelope.NewBulkSendTerm(bulkSendID)}, time.Now()
 	defer p.prefetches.Wait()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if cursor == "" {
-		if err := p.checkRowCountInAdvance(ctx, startTime); err != nil {
-			return storeapi.BulkVoidReport{}, err
+	if isCountCursor(cursor) {
+		var err error
+		if cursor, err = p.countRows(ctx, cursor, startTime); err != nil || cursor != "" {
+			return storeapi.BulkVoidReport{NextCursor: cursor}, err
 		}
 	}
+	counted, err := decodeCursor(cursor)
+	if err != nil {
+		return storeapi.BulkVoidReport{}, err
+	}
+	listedCount := 0
 	waitForPage := p.startPage(ctx, counted.listCursor)
 	for isFirst := true; isFirst || time.Since(startTime) < maxPageStartTime; isFirst = false {
 		page, err := waitForPage()
@@ -61,8 +63,9 @@ func ContinuePass(ctx context.Context, store Store, bulkSendID []byte, cursor st
 		} else if err != nil {
 			break
 		}
-		if err := p.checkRowCount(int(counted.voidedCount) + int(counted.alreadyTerminalCount) + int(counted.unavailableCount) + len(page.Items)); err != nil {
-			return storeapi.BulkVoidReport{}, err
+		// The metadata need not be that of the count, so one request stores no more of it than a bulk send could.
+		if listedCount += len(page.Items); !isFirst && p.checkRowCount(listedCount) != nil {
+			break
 		}
 		if page.NextCursor != "" {
 			waitForPage = p.startPage(ctx, page.NextCursor)
@@ -83,31 +86,6 @@ func ContinuePass(ctx context.Context, store Store, bulkSendID []byte, cursor st
 		counted = next
 	}
 	return counted.buildUnfinishedReport(), nil
-}
-
-// checkRowCount takes a lower bound of the number of rows.
-func (p *pass) checkRowCount(rowCount int) error {
-	if maxSize := storeapi.GetMaxSharedSize(min(max(rowCount, 1), storeapi.MaxBulkRowCount)); p.MetadataSize > maxSize {
-		return problem.Errorf(problem.TooLarge, "metadata has %d bytes, which each row stores; the limit for %d or more rows is %d", p.MetadataSize, rowCount, maxSize)
-	}
-	return nil
-}
-
-// checkRowCountInAdvance lists rows until maxPageStartTime, so that large metadata is normally refused before the first void.
-func (p *pass) checkRowCountInAdvance(ctx context.Context, startTime time.Time) error {
-	if p.checkRowCount(storeapi.MaxBulkRowCount) == nil {
-		return nil
-	}
-	for rowCount, listCursor := 0, ""; ; {
-		page, err := p.startPage(ctx, listCursor)()
-		if err != nil {
-			return err
-		}
-		rowCount, listCursor = rowCount+len(page.Items), page.NextCursor
-		if err := p.checkRowCount(rowCount); err != nil || listCursor == "" || time.Since(startTime) >= maxPageStartTime {
-			return err
-		}
-	}
 }
 
 func (p *pass) startPage(ctx context.Context, listCursor string) (waitForPage func() (storeapi.ListPage, error)) {

@@ -202,9 +202,10 @@ func TestMetadataOfAVoidHasTheLimitOfSharedMembers(t *testing.T) {
 		metadataSize, expectedVoidCount int
 		listDuration                    time.Duration
 	}{
-		"atTheLimit":    {maxSize, rowCount, 0},
-		"aboveTheLimit": {maxSize + 1, 0, 0},
-		"slowList":      {maxSize + 1, 3 * pageLimit, 600 * time.Millisecond},
+		"atTheLimit":         {maxSize, rowCount, 0},
+		"aboveTheLimit":      {maxSize + 1, 0, 0},
+		"slowList":           {maxSize + 1, 0, 600 * time.Millisecond},
+		"slowListAtTheLimit": {maxSize, rowCount, 600 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

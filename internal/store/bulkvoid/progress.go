@@ -36,9 +36,13 @@ func decodeCursor(cursor string) (p progress, err error) {
 		p.listCursor = ""
 	}
 	if err != nil || p.encodeCursor() != cursor {
-		return p, problem.Errorf(problem.InvalidRequest, "cursor is %.80q; expected the next_cursor of an earlier answer", cursor)
+		return p, newCursorError(cursor)
 	}
 	return p, nil
+}
+
+func newCursorError(cursor string) error {
+	return problem.Errorf(problem.InvalidRequest, "cursor is %.80q; expected the next_cursor of an earlier answer", cursor)
 }
 
 func (p progress) buildReport() storeapi.BulkVoidReport {

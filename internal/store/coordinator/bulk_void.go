@@ -18,6 +18,11 @@ func (c *Coordinator) VoidBulkSend(ctx context.Context, tenant ids.Tenant, void 
 		return storeapi.BulkVoidReport{}, problem.Unavailablef(problem.ReasonStarting,
 			"the void of a bulk send needs cluster version %d; finish the upgrade of all nodes", clusterversion.ExtendedRules)
 	}
+	// An older node would refuse the cursor of a count.
+	metadataSize := 0
+	if c.BulkSender.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) {
+		metadataSize = (&envelope.Request{Metadata: void.Request.Metadata}).SizeVT()
+	}
 	return bulkvoid.ContinuePass(ctx, bulkvoid.Store{
 		ListEnvelopes: func(ctx context.Context, query storeapi.ListQuery) (storeapi.ListPage, error) {
 			return c.ListEnvelopes(ctx, tenant, query)
@@ -25,7 +30,7 @@ func (c *Coordinator) VoidBulkSend(ctx context.Context, tenant ids.Tenant, void 
 		VoidEnvelopes: func(ctx context.Context, envelopeIDs []ids.EnvelopeID) []error {
 			return c.applyToEnvelopes(ctx, tenant, envelopeIDs, void.Request)
 		},
-		CheckClient: void.CheckClient, MetadataSize: (&envelope.Request{Metadata: void.Request.Metadata}).SizeVT(),
+		CheckClient: void.CheckClient, MetadataSize: metadataSize,
 	}, void.BulkSendID, void.Cursor)
 }
 
