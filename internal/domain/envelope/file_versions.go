@@ -25,7 +25,7 @@ func (f *File) changesVersion() bool {
 // yields, in order, the envelope's steps that have files. The error is not permanent, because a later step can add or restore the file.
 func (s *State) CheckReplacedFiles(r *Request, limits *Limits, requestsByVersion iter.Seq2[uint32, *Request]) *problem.Error {
 	versions := fileVersions{tracksReattachedFiles: limits.GetTracksReattachedFiles()}
-	if !r.ReplacesFiles() && (!versions.tracksReattachedFiles || len(r.Files) == 0 || s.preconditionHash == 0) {
+	if !r.ReplacesFiles() && (!versions.tracksReattachedFiles || len(r.Files) == 0 || !s.hasPreconditions) {
 		return nil
 	}
 	versions.replacedBy, versions.replacedUnderName = map[ids.Hash]replacement{}, map[ids.Hash]map[string]replacement{}

@@ -133,17 +133,6 @@ func (e *testEnvelope) iterateFiles(yield func(uint32, *Request) bool) {
 	}
 }
 
-func TestPreconditionHashCoversWhatTheStepHashOmits(t *testing.T) {
-	stepHashes, preconditionHashes := map[string]bool{}, map[uint64]bool{}
-	for _, replaced := range [][2]byte{{0, 0}, {1, 0}, {0, 1}, {2, 0}, {1, 2}} {
-		e := newTestEnvelope(t, newCreate(newParty("p1", Role_ROLE_SIGNER, 1)))
-		e.appendStep(t, &Request{Type: typeView, PartyId: "p1", Files: []*File{newFileVersion("a", 3, replaced[0]), newFileVersion("b", 4, replaced[1])}})
-		stepHashes[string(e.steps[1].Hash)], preconditionHashes[e.GetPreconditionHash()] = true, true
-	}
-	require.Len(t, stepHashes, 1)
-	require.Len(t, preconditionHashes, 5)
-}
-
 func TestVoidBeforeSealNeedsExtendedRules(t *testing.T) {
 	create := newCreate(newParty("p1", Role_ROLE_SIGNER, 1))
 	create.SealMode = SealMode_SEAL_MODE_MANUAL

@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
@@ -26,8 +24,8 @@ type State struct {
 	status        Status
 	fileCount     int
 	requestBytes  int
-	// preconditionHash covers each File.Replaces, which lastHash does not.
-	preconditionHash uint64
+	// hasPreconditions is set once a step has a File.Replaces.
+	hasPreconditions bool
 
 	// The remaining fields come from step 1.
 	createTimeMicro int64
@@ -58,9 +56,6 @@ func (s *State) GetLastTime() int64 { return s.lastTimeMicro }
 
 // GetRequestBytes returns the encoded size of the requests of all steps.
 func (s *State) GetRequestBytes() int { return s.requestBytes }
-
-// GetPreconditionHash returns a hash of the files that the steps have named as replaced, or 0 if there are none.
-func (s *State) GetPreconditionHash() uint64 { return s.preconditionHash }
 
 // GetExternalID returns the external id, or "".
 func (s *State) GetExternalID() string { return s.externalID }
@@ -293,11 +288,7 @@ func (s *State) ApplyStep(step *Step) error {
 	s.version = step.Version
 	s.status = step.Status
 	s.fileCount += len(request.Files)
-	for index, file := range request.Files {
-		if file.hasPrecondition() {
-			s.preconditionHash = xxh3.HashSeed(file.Replaces, s.preconditionHash+uint64(s.fileCount-index))
-		}
-	}
+	s.hasPreconditions = s.hasPreconditions || request.ReplacesFiles()
 	s.requestBytes += request.SizeVT()
 	return nil
 }
