@@ -53,6 +53,7 @@ A key still makes two envelopes, which the feed [reports](duplicate-unreported-a
 | --- | --- |
 | The first site reaches neither the other site nor a witness that knows of the takeover. | It sees the same as in a cut while the witness is down. There the other site cannot take over and refuses the repeat, so the first must accept it. A measured pause is no evidence, because that cut can follow a pause too. The second site sees the same as after the loss of the first, and must accept unless the repeat is `strict`. `TestCreateAtAPausedSiteMakesOneEnvelopeWithoutTheWitness` is expected to fail. |
 | The request reaches its shard only after the `Detach`, as through a proxy that keeps its connection open. | It looks like a new key, which a site in a cut must accept. |
+| The site's mirror is still open, and the new takeover is [doubtful](ingested-takeover-abandons-creates.md). | The witness's answer equals that for an earlier one, after which the creates must be accepted. |
 | The site is paused between the query and the grant, and the shard then changes its leader. | The new leader cannot know whether the old one has answered. A replicated state "undecided" would close this. It was not built, because an old disk could then void an acknowledged create. |
 
 ## TN3: a witness that has lost its disk

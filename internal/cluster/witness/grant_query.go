@@ -34,7 +34,8 @@ func QueryGrants(network *transport.Transport, shard ids.Shard, done func(failov
 func (r *GrantQueryReply) getGrantState() failover.GrantState {
 	return failover.GrantState{
 		Granted: [2]uint64{r.State.GetGrantedA(), r.State.GetGrantedB()}, Takeover: [2]uint64{r.State.GetTakeoverA(), r.State.GetTakeoverB()},
-		Trust: failover.Trust(min(r.Trust, uint32(failover.TrustConfirmed))),
+		BarredBy: [2]uint64{r.State.GetBarredByA(), r.State.GetBarredByB()},
+		Trust:    failover.Trust(min(r.Trust, uint32(failover.TrustConfirmed))),
 	}
 }
 

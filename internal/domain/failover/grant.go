@@ -63,5 +63,7 @@ const (
 // GrantState is what the witness holds for one shard. The arrays are indexed by ids.Site.
 type GrantState struct {
 	Granted, Takeover [2]uint64
-	Trust             Trust
+	// BarredBy is the highest GrantRequest.BarredNumber of a site's takeovers.
+	BarredBy [2]uint64
+	Trust    Trust
 }

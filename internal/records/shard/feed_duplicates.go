@@ -23,19 +23,16 @@ func (m *machine) findDuplicate(key ids.EnvelopeKey) *history {
 const maxCheckedRowCount = 8 * MaxPageLength
 
 // recordUncheckedCreate follows the delivery of a create that has no duplicate at this site. If the cursor has passed
-// steps that this site lacks, a duplicate may be among them. Only the log of site b is checked, so that a pair has one report.
+// steps that this site lacks, a duplicate may be among them.
 func (p *feedPager) recordUncheckedCreate(create *FeedEvent) {
-	switch peer := p.machine.getPeerSite(); {
-	case !p.usesRanges || p.positions[peer] <= p.protocol.MirrorPosition:
-	case peer == ids.SiteB:
-		p.extendUncheckedRange(ids.SiteB, p.protocol.MirrorPosition+1, p.positions[peer])
-	default:
-		p.extendUncheckedRange(ids.SiteB, create.Position, create.Position)
+	if p.usesRanges && p.positions[p.machine.getPeerSite()] > p.protocol.MirrorPosition {
+		p.extendUncheckedRange(create)
 	}
 }
 
-func (p *feedPager) extendUncheckedRange(site ids.Site, firstPosition, lastPosition uint64) {
+func (p *feedPager) extendUncheckedRange(create *FeedEvent) {
 	const kind = FeedRangeKind_FEED_RANGE_KIND_UNCHECKED
+	site, firstPosition, lastPosition := ids.Site(create.Site), create.Position, create.Position
 	if known := p.ranges.FindRange(kind, site); known != nil {
 		firstPosition, lastPosition = min(firstPosition, known.FirstPosition), max(lastPosition, known.LastPosition)
 	}
@@ -43,9 +40,10 @@ func (p *feedPager) extendUncheckedRange(site ids.Site, firstPosition, lastPosit
 }
 
 // reportUncheckedDuplicates checks a part of the unchecked range, once this site holds all that the cursor has passed.
+// The range of site b waits for that of site a.
 func (p *feedPager) reportUncheckedDuplicates(site ids.Site) {
 	unchecked := p.ranges.FindRange(FeedRangeKind_FEED_RANGE_KIND_UNCHECKED, site)
-	if unchecked == nil || p.positions[p.machine.getPeerSite()] > p.protocol.MirrorPosition {
+	if unchecked == nil || p.page.HasMore || p.positions[p.machine.getPeerSite()] > p.protocol.MirrorPosition {
 		return
 	}
 	nextPosition := unchecked.LastPosition + 1
@@ -74,6 +72,11 @@ func (p *feedPager) newDuplicateReport(event *FeedEvent) *FeedEvent {
 	key := joinEnvelopeKey(p.tenant, event.Row.EnvelopeSuffix)
 	other := p.machine.findDuplicate(key)
 	if other == nil {
+		return nil
+	}
+	// Of two unchecked creates, only the one that is checked last has a report.
+	if create := other.steps[0].location; create.Site != ids.Site(event.Site) &&
+		p.ranges.FindRange(FeedRangeKind_FEED_RANGE_KIND_UNCHECKED, create.Site).containsPosition(create.Position) {
 		return nil
 	}
 	subject := p.reader.getCompactHistory(key)

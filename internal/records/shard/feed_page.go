@@ -128,7 +128,7 @@ func (p *feedPager) takeEvent(event *FeedEvent) {
 		p.page.IsCursorLost = true
 	case event.IsSkipped && event.DuplicateOf != "":
 		// The duplicate may have been delivered while no site held this create.
-		p.extendUncheckedRange(ids.Site(event.Site), event.Position, event.Position)
+		p.extendUncheckedRange(event)
 		p.page.HasMore = true
 	case event.Row.Version == 1 && event.DuplicateOf == "":
 		p.recordUncheckedCreate(event)

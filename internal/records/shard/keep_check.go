@@ -57,20 +57,24 @@ func (c *failoverController) advanceKeepCheck() bool {
 	return true
 }
 
-// queryTakeover finds out why the witness has refused the grant. With an open mirror it may report a Takeover that
-// this site has ingested, so only the refusal of a witness that gives grants proves another.
+// queryTakeover finds out why the witness has refused the grant.
 func (c *failoverController) queryTakeover(check *keepCheck) {
 	check.isQuerying = true
 	c.environment.QueryGrants(func(grants failover.GrantState, err error) {
 		if c.isStopped || c.keepCheck != check {
 			return
 		}
-		check.isTakenOver = err == nil && grants.Takeover[c.machine.getPeerSite()] > c.protocol.Closed &&
-			(!c.protocol.IsMirrorOpen || grants.Trust == failover.TrustConfirmed)
-		if !check.isTakenOver {
+		if check.isTakenOver = err == nil && c.lacksTakeover(grants); !check.isTakenOver {
 			c.endKeepCheck()
 		}
 	})
+}
+
+// lacksTakeover reports whether grants shows a Takeover that this detached site has not ingested. With an open mirror
+// it may have ingested one, which bars every later Detach if it is doubtful. Only a new one names the open Detach.
+func (c *failoverController) lacksTakeover(grants failover.GrantState) bool {
+	peer := c.machine.getPeerSite()
+	return grants.Takeover[peer] > c.protocol.Closed && (!c.protocol.IsMirrorOpen || grants.BarredBy[peer] >= c.protocol.DetachNumber)
 }
 
 func (c *failoverController) endKeepCheck() {

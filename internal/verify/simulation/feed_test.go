@@ -31,11 +31,12 @@ type feedConsumer struct {
 	ranges *shard.FeedRanges
 	// hasDuplicateOf has an entry for each envelope whose create was delivered.
 	hasDuplicateOf map[ids.EnvelopeKey]bool
+	isReported     map[ids.EnvelopeKey]bool
 	isDelivered    map[logPosition]bool
 }
 
 func (w *world) startFeedConsumer() {
-	w.consumer = &feedConsumer{world: w, site: w.drawSite(), isDelivered: map[logPosition]bool{}, hasDuplicateOf: map[ids.EnvelopeKey]bool{}}
+	w.consumer = &feedConsumer{world: w, site: w.drawSite(), isDelivered: map[logPosition]bool{}, hasDuplicateOf: map[ids.EnvelopeKey]bool{}, isReported: map[ids.EnvelopeKey]bool{}}
 	w.consumer.requestPage(shard.FeedMode_FEED_MODE_READ)
 }
 
@@ -87,7 +88,10 @@ func (c *feedConsumer) consumeEvent(delivered *shard.FeedEvent) {
 	c.writeTrace("feed at site %s delivers %v v%d from %s at %#x", c.site.id, keyDescription(key), version, position.site, position.position)
 	c.hasDuplicateOf[key] = c.hasDuplicateOf[key] || delivered.DuplicateOf != ""
 	if delivered.IsDuplicateReport {
-		c.coverage["duplicate event"]++
+		if c.isReported[key] {
+			c.failCheck("feed order", "the duplicate event of %v arrives twice", keyDescription(key))
+		}
+		c.isReported[key] = true
 		return
 	}
 	if c.isDelivered[position] {

@@ -75,7 +75,7 @@ func (x *index) checkDuplicateReports(chainEnds []*operation, report reportFunc)
 // checkEvents returns the last event of the envelope in each chain.
 func (x *index) checkEvents(e *envelope, report reportFunc) (lastEvents map[string]history.Item) {
 	lastEvents = map[string]history.Item{}
-	eventIDs := map[int]string{}
+	eventIDs, isReported := map[int]string{}, map[[2]string]bool{}
 	for _, o := range e.operations {
 		if o.Kind != history.Feed || x.mayShowLostStep(e, o) {
 			continue
@@ -91,6 +91,10 @@ func (x *index) checkEvents(e *envelope, report reportFunc) (lastEvents map[stri
 			if event.Version != previous.Version || event.Status != previous.Status || event.DuplicateOf == "" {
 				report("%s, %+v, reports no duplicate, or differs from the previous event %+v", o, event, previous)
 			}
+			if isReported[[2]string{o.Page.PassID, event.EventID}] {
+				report("%s repeats the event %s in its chain of cursors", o, event.EventID)
+			}
+			isReported[[2]string{o.Page.PassID, event.EventID}] = true
 			continue
 		case event.Version != previous.Version+1 || previous.Type == client.StepPurge:
 			report("%s follows version %d (%s) in its chain of cursors", o, previous.Version, previous.Type)
