@@ -6,7 +6,7 @@
 
 **Cause.** A share belongs to a tenant and a class, so one tenant takes its share of the remainder five times. A reservation follows the declared length, and a body may take any time.
 
-**Fix.** A budget also bounds the sum over a tenant's classes: twice the free memory, and eight times the free count. Each class keeps 1/128 of the capacity, so slow transfers do not stop their own tenant's steps.
+**Fix.** A budget also bounds the sum over a tenant's classes: at most twice the free memory, and eight times the free count. Each class keeps 1/128 of the capacity, and the slow classes [stop earlier](slow-transfers-refuse-signers.md).
 On a node of 2 GiB that leaves another tenant the 128 MiB of the largest bulk send. Writes of replicas may raise the sum to eight times the free memory, because another node has admitted them.
 
 **Test.** `TestTenantThatFloodsEveryClassLeavesMemoryForAnother`, `TestSlowClassesLeaveTheirTenantMemoryForStepsAndReplicas`. In the tester's script the flood takes 69%, and the other tenant's 9 requests succeed.

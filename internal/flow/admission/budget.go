@@ -51,11 +51,15 @@ const (
 // factor f, n greedy tenants leave 1/(1+n*f) free. This is the dynamic threshold of Choudhury and Hahne.
 var shareFactors = [classCount]int64{ClassReplica: 8, ClassStep: 8, ClassUpload: 2, ClassDownload: 1, ClassTransfer: 1, ClassLargeDownload: 1, ClassCreate: 2, ClassBulk: 1}
 
-// A tenant's classes together may hold a multiple of the free capacity too. For memory, that leaves another tenant
-// a quarter, which its largest request needs. maxTenantFactor applies to counts, and to ClassReplica.
+// memoryTenantFactors is the multiple of the free memory that a tenant's requests of all classes may hold, when one of the class
+// arrives. The highest leaves another tenant a quarter, which its largest request needs. The lower ones leave room for signing.
+var memoryTenantFactors = [classCount]float64{
+	ClassReplica: maxTenantFactor, ClassStep: 2, ClassUpload: 2, ClassCreate: 2, ClassDownload: 1.5, ClassTransfer: 1.25, ClassLargeDownload: 1.25, ClassBulk: 1.25,
+}
+
 const (
-	memoryTenantFactor = 2
-	maxTenantFactor    = 8
+	// maxTenantFactor is that multiple for any Budget, and includes the tenant's ClassReplica.
+	maxTenantFactor = 8
 	// minShareDivisor gives the part of the capacity that a class keeps, whatever the tenant's other classes hold.
 	minShareDivisor = 128
 )
@@ -92,19 +96,17 @@ func (b *Budget) ReserveAmount(account Account, amount int64) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	held, free := b.usedByAccount[account], b.capacity-b.used-amount
-	exceedsTenantShare := held+amount > b.capacity/minShareDivisor && b.usedByTenant[account.Tenant] > free*b.getTenantFactor(account.Class)
-	if exceedsTenantShare || held > free*shareFactors[account.Class] {
+	if held > free*shareFactors[account.Class] || held+amount > b.capacity/minShareDivisor && b.exceedsTenantShareLocked(account, free) {
 		return newRefusal(b.cause, "this tenant has reached its share of the node's %d %s", b.capacity, b.unit)
 	}
 	b.addUsageLocked(account, amount)
 	return nil
 }
 
-func (b *Budget) getTenantFactor(class Class) int64 {
-	if b.cause == CauseMemory && class != ClassReplica {
-		return memoryTenantFactor
-	}
-	return maxTenantFactor
+func (b *Budget) exceedsTenantShareLocked(account Account, free int64) bool {
+	total := b.usedByTenant[account.Tenant]
+	requestTotal := total - b.usedByAccount[Account{account.Tenant, ClassReplica}]
+	return total > free*maxTenantFactor || b.cause == CauseMemory && float64(requestTotal) > float64(free)*memoryTenantFactors[account.Class]
 }
 
 func (b *Budget) addUsageLocked(account Account, amount int64) {

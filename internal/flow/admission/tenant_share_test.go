@@ -48,3 +48,17 @@ func TestBackgroundShareWaitsAndIsCharged(t *testing.T) {
 	release()
 	require.Zero(t, budget.used)
 }
+
+func TestSlowTransfersLeaveRoomForManySigners(t *testing.T) {
+	const signerCount, uploadSize = 60, 400 << 10
+	budget, tenant := NewBudget(512<<20, CauseMemory, "bytes"), ids.NewTenant("flood")
+	require.NoError(t, budget.ReserveAmount(Account{tenant, ClassReplica}, 100<<20))
+	for _, class := range []Class{ClassLargeDownload, ClassTransfer, ClassBulk} {
+		for err := error(nil); err == nil; {
+			err = budget.ReserveAmount(Account{tenant, class}, 1<<20)
+		}
+	}
+	for range signerCount {
+		require.NoError(t, budget.ReserveAmount(Account{tenant, ClassUpload}, uploadSize))
+	}
+}
