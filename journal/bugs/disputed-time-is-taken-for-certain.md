@@ -14,6 +14,6 @@
 
 **Fix.** Each takes the bound that is safe for it. A prune takes the earliest possible time, or its own clock if that is earlier. The erasure's watermark advances, and the age of a copy is measured, only at an undisputed time.
 
-**Tests,** of which the first two fail without the fix: `TestPruneKeepsARecentPurgeAtADisputedTime`, `TestErasureIsNotReportedByADisputedTime`. The tests of the vote check both bounds after each round.
+**Tests,** which fail without the fix: `TestDisputedTimeDoesNotReviveADeletedFile`, `TestPruneKeepsARecentPurgeAtADisputedTime`, `TestErasureIsNotReportedByADisputedTime`. The tests of the vote check both bounds after each round.
 
 **Cost.** At a site that has restarted without a second location that confirms its time, an unreferenced upload from before the restart answers 503, and a prune deletes nothing.

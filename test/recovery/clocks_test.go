@@ -62,8 +62,12 @@ var clockOffsetsProgram = testcluster.DeclarePatchedProgram("clock-offsets", []t
 
 // startClockFixture runs that build on otherNodes too.
 func startClockFixture(t *testing.T, otherNodes ...string) *clockFixture {
+	return startClockFixtureWith(t, func(*testcluster.Options) {}, otherNodes...)
+}
+
+func startClockFixtureWith(t *testing.T, adjust func(*testcluster.Options), otherNodes ...string) *clockFixture {
 	f := &clockFixture{programDirectory: t.TempDir(), offsets: map[string]clockOffsets{}}
-	f.fixture = startFixture(t, func(options *testcluster.Options) {
+	f.fixture = startFixture(t, adjust, func(options *testcluster.Options) {
 		executable := clockOffsetsProgram.GetExecutable(t)
 		launcher := testcluster.NewLauncher(t, executable)
 		for _, node := range slices.Concat(siteANodes, otherNodes) {

@@ -81,7 +81,8 @@ func New(options Options) *Server {
 // GetStopping returns a channel that is closed when Shutdown or Close is called.
 func (s *Server) GetStopping() <-chan struct{} { return s.stopping }
 
-// Serve accepts connections. After Shutdown or Close it returns http.ErrServerClosed.
+// Serve accepts connections. ClientState sees queued resets only if listener is from tcpsocket.WrapListener.
+// After Shutdown or Close it returns http.ErrServerClosed.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
 	s.mutex.Lock()
@@ -94,7 +95,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.startConnection(tcpsocket.Wrap(accepted)) // ClientState needs the wrapper.
+			s.startConnection(accepted)
 		case s.isClosed.Load():
 		case errors.Is(err, net.ErrClosed):
 			return err

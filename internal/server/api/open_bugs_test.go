@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/net/tcpsocket"
 )
 
 // The server reads nothing between its last handshake message and resume, like a paused node.
@@ -30,7 +33,9 @@ func TestCreatesThatWereResetDuringAPauseAreNotAppliedOverHTTP2(t *testing.T) {
 		<-paused.Done()
 		return nil
 	}
-	f.startServer()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	f.startServerOn(tcpsocket.WrapListener(listener))
 	f.client, f.baseURL = source.Client(), "https://"+f.address
 	f.client.Transport.(*http.Transport).MaxConnsPerHost = 1
 
