@@ -8,7 +8,7 @@
 Late copies then made the gate fetch and repair pull files that were only queued.
 
 **Fix.** A node counts as starved while over a fifth of its live writes inside the site take 250 ms. It then pulls 64 kB/s, its gates wait 1 s before they fetch, and repair waits 2 s between a comparison and its pulls.
-After 10 s the backlog cannot be the cause, so the threshold doubles for a minute. Writes to a degraded node do not count.
+After 10 s, even with pauses, the backlog cannot be the cause, so the threshold doubles for a minute. Writes to a degraded node do not count.
 
 **Failed attempts.** Holding the throttle at its floor changed nothing, because that is 2 MB/s on 8 cores. Nor did a lower limit after each pull: twelve batches per node had been admitted before it.
 

@@ -23,7 +23,7 @@ Status 200 with leading white space, which cannot become a 503.
 
 **Cost.** One call between the sites and three or four reads of each file per signature. A repeated signature takes one more round trip. The median of a signature was 59 and 63 ms at the two sites, against 55 ms
 (one run each, 100 actions/s, small files, a busy machine). Peak throughput was not measured.
-Each read of a large record takes as long as its files: 0.13 to 0.21 s for 1.2 GiB in memory on three nodes. A client that limits a request's total time, or rejects an unrequested `100 Continue`, cannot read a record whose check outlasts that limit or 3 s.
+Each read of a large record takes as long as its files: 0.13 to 0.21 s for 1.2 GiB in memory on three nodes. A client that limits a request's total time cannot read a record whose check outlasts that limit. For those that reject `100 Continue`, see [JN2](interim-response-breaks-fetch.md).
 
 On processes with 1.2 GiB of files and starved cores, three reads after the rot got 200 before the fix, and 503 after it (one run each). Intact reads took 2.0 to 3.1 s there.
 

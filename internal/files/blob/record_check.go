@@ -5,12 +5,16 @@ package blob
 
 import (
 	"context"
+	"crypto/sha256"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/flow/admission"
@@ -19,8 +23,9 @@ import (
 const (
 	// maxCheckBatchSize bounds the bytes of one query, unless it has a single file.
 	maxCheckBatchSize = 32 << 20
-	// The checks with several batches run maxCheckBatches per node at a time, and maxBatchesPerCheck each.
+	// The checks with several batches run maxCheckBatches per node and tenant at a time, and maxBatchesPerCheck each.
 	maxCheckBatches, maxBatchesPerCheck = 8, 4
+	sharedBatchCount                    = 1024
 	// A query asks further nodes once it is slower than usualReadRate, and fails below minReadRate. Both are in bytes per second.
 	usualReadRate, minReadRate = 256 << 20, 1 << 20
 )
@@ -37,7 +42,9 @@ func (r *Resolver) findIntactCopies(ctx context.Context, files []ids.FileInfo) (
 		return r.checkBatch(ctx, files)
 	}
 	admission.ReleaseTicket(ctx) // No step may queue behind a long check.
-	locations := make([]location, len(files))
+	locations, minRun := make([]location, len(files)), r.batchChecks.GetNextNumber()
+	slots, releaseSlots := r.checkSlots.getSlots(files[0].Key.GetTenant())
+	defer releaseSlots()
 	err := watchdog.RunUntimed(ctx, func() error {
 		var checks errgroup.Group
 		checks.SetLimit(maxBatchesPerCheck)
@@ -46,11 +53,7 @@ func (r *Resolver) findIntactCopies(ctx context.Context, files []ids.FileInfo) (
 			results := remainder[:len(batch)]
 			remainder = remainder[len(batch):]
 			checks.Go(func() error {
-				if err := r.checkBatchSlots.Acquire(ctx, 1); err != nil {
-					return err
-				}
-				defer r.checkBatchSlots.Release(1)
-				found, err := r.checkBatch(ctx, batch)
+				found, err := r.shareBatchCheck(ctx, batch, minRun, slots)
 				copy(results, found)
 				return err
 			})
@@ -58,6 +61,63 @@ func (r *Resolver) findIntactCopies(ctx context.Context, files []ids.FileInfo) (
 		return checks.Wait()
 	})
 	return locations, err
+}
+
+// batchResult is the result of checkBatch, whose only errors are those of its context.
+type batchResult struct {
+	locations []location
+	err       error
+}
+
+// shareBatchCheck lets the readers of one record use one slot and one query.
+func (r *Resolver) shareBatchCheck(ctx context.Context, batch []ids.FileInfo, minRun syncutil.RunNumber, slots *semaphore.Weighted) ([]location, error) {
+	digest := ids.Hash(sha256.Sum256(ids.JoinFileKeys(getKeys(batch))))
+	for ctx.Err() == nil {
+		result, err := r.batchChecks.GetResult(ctx, digest, minRun, func() (result batchResult) {
+			if result.err = slots.Acquire(ctx, 1); result.err == nil {
+				defer slots.Release(1)
+				result.locations, result.err = r.checkBatch(ctx, batch)
+			}
+			return result
+		})
+		if err != nil || result.err == nil {
+			return result.locations, err
+		}
+		minRun = r.batchChecks.GetNextNumber() // The request that ran the check has ended.
+	}
+	return nil, ctx.Err()
+}
+
+// checkSlotTable has an entry for each tenant with a running check, so that no tenant waits for another. The zero value is ready for use.
+type checkSlotTable struct {
+	mutex   sync.Mutex
+	tenants map[ids.Tenant]*tenantCheckSlots
+}
+
+type tenantCheckSlots struct {
+	slots     *semaphore.Weighted
+	userCount int
+}
+
+func (t *checkSlotTable) getSlots(tenant ids.Tenant) (slots *semaphore.Weighted, release func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.tenants == nil {
+		t.tenants = map[ids.Tenant]*tenantCheckSlots{}
+	}
+	entry := t.tenants[tenant]
+	if entry == nil {
+		entry = &tenantCheckSlots{slots: semaphore.NewWeighted(maxCheckBatches)}
+		t.tenants[tenant] = entry
+	}
+	entry.userCount++
+	return entry.slots, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if entry.userCount--; entry.userCount == 0 {
+			delete(t.tenants, tenant)
+		}
+	}
 }
 
 func (r *Resolver) checkBatch(ctx context.Context, files []ids.FileInfo) (locations []location, err error) {

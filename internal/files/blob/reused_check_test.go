@@ -1,12 +1,14 @@
 package blob
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/watchdog"
@@ -53,6 +55,37 @@ func TestCheckInSeveralBatchesCoversEveryFile(t *testing.T) {
 	locations, err := node.Resolver.findIntactCopies(c.ctx, infos)
 	require.NoError(t, err)
 	require.Equal(t, infos[3:4], selectFiles(infos, locations, func(found *location) bool { return found.holderCount == 0 }))
+}
+
+func TestLongCheckWaitsForNoOtherTenant(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	node, files := c.getNode(ids.SiteA, 1), c.newFiles(1)
+	c.uploadToOneSite(node, files...)
+	infos := getInfos(files...)
+	infos[0].Size = maxCheckBatchSize
+	otherTenant := testTenant
+	otherTenant[0]++
+	slots, release := node.Resolver.checkSlots.getSlots(otherTenant)
+	require.NoError(t, slots.Acquire(c.ctx, maxCheckBatches))
+	require.NoError(t, node.Resolver.Check(c.ctx, infos))
+	release()
+	require.Empty(t, node.Resolver.checkSlots.tenants)
+}
+
+func TestSharedCheckOutlastsTheRequestThatBeganIt(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	node, file := c.getNode(ids.SiteA, 1), c.newFile(smallSize)
+	c.uploadToOneSite(node, file)
+	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Millisecond)
+	defer cancel()
+	minRun := node.Resolver.batchChecks.GetNextNumber()
+	_, err := node.Resolver.shareBatchCheck(ctx, getInfos(file), minRun, semaphore.NewWeighted(0))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	locations, err := node.Resolver.shareBatchCheck(c.ctx, getInfos(file), minRun, semaphore.NewWeighted(1))
+	require.NoError(t, err)
+	require.Positive(t, locations[0].holderCount)
 }
 
 // A late transfer can replace the pack, which discards the result of the earlier check.

@@ -26,6 +26,8 @@ const methodClaimTransfer = transport.MethodBlobClaimTransfer
 const (
 	claimPollInterval = 100 * time.Millisecond
 	claimCallTimeout  = time.Second
+	// The holder may be slower than the link without being degraded. So one more live transfer starts after secondClaimDelay.
+	secondClaimDelay = 2 * time.Second
 	// A claim ends this long after its holder's last chunk. The pacer's floor is a chunk in 15 s.
 	liveClaimLifetime, backlogClaimLifetime = 2 * time.Second, 20 * time.Second
 )
@@ -34,6 +36,8 @@ const (
 type claimKey struct {
 	File      ids.FileKey
 	IsBacklog bool
+	// IsSecond selects the claim of a node that has waited for secondClaimDelay.
+	IsSecond bool
 }
 
 type claimRequest struct {
@@ -58,8 +62,8 @@ type transferClaimTable struct {
 	nextSweepTime time.Time
 }
 
-// updateClaim returns the claim that holds after request, or the zero value.
-func (t *transferClaimTable) updateClaim(from ids.NodeID, request claimRequest, isUp func(ids.NodeID) bool, now time.Time) transferClaim {
+// updateClaim returns the claim that holds after request, or the zero value. No healthy node waits for one that is degraded or down.
+func (t *transferClaimTable) updateClaim(from ids.NodeID, request claimRequest, isHealthy func(ids.NodeID) bool, now time.Time) transferClaim {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if now.After(t.nextSweepTime) {
@@ -74,7 +78,7 @@ func (t *transferClaimTable) updateClaim(from ids.NodeID, request claimRequest, 
 	case request.IsRelease && held.id == request.ID:
 		delete(t.claims, request.Key)
 	case request.IsRelease:
-	case !isHeld || held.id == request.ID || now.After(held.expiryTime) || !isUp(held.holder):
+	case !isHeld || held.id == request.ID || now.After(held.expiryTime) || !isHealthy(held.holder) && isHealthy(from):
 		if t.claims == nil {
 			t.claims = map[claimKey]transferClaim{}
 		}
@@ -83,11 +87,13 @@ func (t *transferClaimTable) updateClaim(from ids.NodeID, request claimRequest, 
 	return t.claims[request.Key]
 }
 
+func (e *environment) isHealthy(node ids.NodeID) bool { return e.isUp(node) && !e.isDegraded(node) }
+
 func (e *environment) handleClaim(request *transport.Request) {
 	var decoded claimRequest
 	if _, err := binary.Decode(request.Payload, binary.BigEndian, &decoded); err != nil {
 		request.Fail(fmt.Errorf("claim of %d bytes: %w", len(request.Payload), err))
-	} else if claim := e.transferClaims.updateClaim(request.From, decoded, e.isUp, time.Now()); claim.id == decoded.ID {
+	} else if claim := e.transferClaims.updateClaim(request.From, decoded, e.isHealthy, time.Now()); claim.id == decoded.ID {
 		request.Reply()
 	} else {
 		request.Reply(binary.AppendVarint(nil, claim.chunkCount))
@@ -135,8 +141,9 @@ func (e *environment) runClaimedTransfer(ctx context.Context, t claimedTransfer)
 		// A lost message delays the other nodes until the claim ends.
 		_ = e.options.Transport.Send(node, transport.ChannelRequest, methodClaimTransfer, request.encodeRequest())
 	}
-	defer sendRequest(claimRequest{Key: t.key, ID: request.ID, IsRelease: true})
-	if hasWaited := e.waitForClaim(ctx, node, request, t.reportChunks); ctx.Err() != nil {
+	hasWaited := e.waitForClaim(ctx, node, &request, t.reportChunks)
+	defer sendRequest(claimRequest{Key: request.Key, ID: request.ID, IsRelease: true})
+	if ctx.Err() != nil {
 		return ctx.Err()
 	} else if hasWaited && t.isDurable() {
 		return nil
@@ -157,18 +164,20 @@ func (e *environment) runClaimedTransfer(ctx context.Context, t claimedTransfer)
 	return t.transferFile()
 }
 
-// waitForClaim returns once request has the claim, node has not answered, or ctx has ended.
-func (e *environment) waitForClaim(ctx context.Context, node ids.NodeID, request claimRequest, reportChunks func(int64)) (hasWaited bool) {
-	for previousCount := int64(0); ; hasWaited = true {
+// waitForClaim returns once request has the claim of its key, which it may change to the second, node has not answered, or ctx has ended.
+func (e *environment) waitForClaim(ctx context.Context, node ids.NodeID, request *claimRequest, reportChunks func(int64)) (hasWaited bool) {
+	previousCounts := map[claimKey]int64{}
+	for startTime := time.Now(); ; hasWaited = true {
 		callCtx, cancel := context.WithTimeout(ctx, claimCallTimeout)
 		reply, err := e.options.Transport.Call(callCtx, node, transport.ChannelRequest, methodClaimTransfer, request.encodeRequest())
 		if cancel(); err != nil || len(reply) == 0 || clock.Sleep(ctx, claimPollInterval) != nil {
 			return hasWaited
 		}
 		chunkCount, _ := binary.Varint(reply)
-		if chunkCount > previousCount {
-			reportChunks(chunkCount - previousCount)
+		if increase := chunkCount - previousCounts[request.Key]; increase > 0 {
+			reportChunks(increase)
 		}
-		previousCount = chunkCount
+		previousCounts[request.Key] = chunkCount
+		request.Key.IsSecond = !request.Key.IsSecond && !request.Key.IsBacklog && time.Since(startTime) >= secondClaimDelay
 	}
 }

@@ -26,7 +26,7 @@ type StarvationDetector struct {
 	mutex                    sync.Mutex
 	intervalStartTime        time.Time
 	writeCount, starvedCount int
-	// The current or last starvation lasts from startTime until endTime.
+	// The current or last starvation lasts from startTime until endTime, with pauses below yieldDuration.
 	startTime, endTime time.Time
 	doublingCount      int
 	doublingTime       time.Time
@@ -48,7 +48,7 @@ func (d *StarvationDetector) RecordLiveWrite(now time.Time, latency time.Duratio
 	if d.starvedCount++; d.starvedCount < minStarvedCount || 100*d.starvedCount <= starvedPercent*d.writeCount {
 		return
 	}
-	if now.After(d.endTime) {
+	if now.Sub(d.endTime) >= yieldDuration {
 		d.startTime = now
 	} else if now.Sub(d.startTime) >= yieldDuration {
 		d.startTime, d.doublingTime = now, now

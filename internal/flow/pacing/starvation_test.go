@@ -33,3 +33,15 @@ func TestBacklogYieldsToStarvedWritesOnlyWhileThatMayHelp(t *testing.T) {
 		require.Greater(t, pullBytes(time.Second, starvedLatency), 1e6, "the delay has another cause")
 	})
 }
+
+func TestBurstsOfSlowWritesRaiseTheThresholdToo(t *testing.T) {
+	var detector StarvationDetector
+	now := time.Unix(1, 0)
+	for range 12 {
+		now = now.Add(starvationLifetime * 5 / 4)
+		for range minStarvedCount {
+			detector.RecordLiveWrite(now, starvedLatency)
+		}
+	}
+	require.False(t, detector.IsStarved(now))
+}

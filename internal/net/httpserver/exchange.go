@@ -33,9 +33,9 @@ type Exchange interface {
 	WatchDisconnect(onDisconnect func())
 	GetClientState() ClientState
 
-	// WriteInterimResponse sends 100 Continue, which more clients skip than 102 or 103. It must precede AddHeader and
+	// WriteInterimResponse sends a status from 100 to 199 other than 101. It must precede AddHeader and
 	// WriteHeader, and does nothing for HTTP/1.0. An error means that the client has gone.
-	WriteInterimResponse() error
+	WriteInterimResponse(status int) error
 	// AddHeader adds a response header. value must not contain a line break.
 	AddHeader(name, value string)
 	// WriteHeader must be called once. contentLength may be UnknownLength.

@@ -42,9 +42,9 @@ type response struct {
 }
 
 // WriteInterimResponse implements Exchange.
-func (c *connection) WriteInterimResponse() error {
+func (c *connection) WriteInterimResponse(status int) error {
 	if c.response.err == nil && c.head.IsHTTP11() {
-		c.response.err = c.socket.writeAll([]byte(continueResponse))
+		c.response.err = c.socket.writeAll(fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n\r\n", status, http.StatusText(status)))
 	}
 	return c.response.err
 }

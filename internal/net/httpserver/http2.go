@@ -156,8 +156,8 @@ func (e *http2Exchange) stopWatch() {
 	}
 }
 
-func (e *http2Exchange) WriteInterimResponse() error {
-	e.writer.WriteHeader(http.StatusContinue)
+func (e *http2Exchange) WriteInterimResponse(status int) error {
+	e.writer.WriteHeader(status)
 	return e.request.Context().Err()
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"serafin.example/store/internal/base/syncutil"
@@ -22,7 +23,7 @@ type interimTimer struct {
 	timer *time.Timer
 }
 
-// startInterimResponses sends 100 Continue every interimInterval while the store's progress keeps the request from
+// startInterimResponses sends an interim response every interimInterval while the store's progress keeps the request from
 // timing out, and ends the request if the client has gone.
 func (c *call) startInterimResponses() {
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -37,12 +38,21 @@ func (c *call) startInterimResponses() {
 		case interim.timer == nil:
 		case watchdog.GetUsedTime(ctx)+interimCheckInterval >= time.Since(c.startTime):
 			interim.timer.Reset(interimCheckInterval) // The 503 would arrive in time.
-		case c.exchange.WriteInterimResponse() != nil:
+		case c.exchange.WriteInterimResponse(c.selectInterimStatus()) != nil:
 			cancel()
 		default:
 			interim.timer.Reset(interimInterval)
 		}
 	})
+}
+
+// selectInterimStatus exists because no status suits all clients. Python's http.client skips only 100, and Node's fetch
+// every status but 100. Implementations of the Fetch standard send Sec-Fetch-Mode.
+func (c *call) selectInterimStatus() int {
+	if c.exchange.CountHeaders("Sec-Fetch-Mode") > 0 {
+		return http.StatusEarlyHints
+	}
+	return http.StatusContinue
 }
 
 // stopInterimResponses may be called repeatedly, and without startInterimResponses.

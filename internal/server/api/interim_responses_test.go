@@ -15,8 +15,8 @@ import (
 )
 
 // readEnvelopeWithDelay returns the status, and the interim statuses before it, of a read for which the store runs wait.
-func (f *fixture) readEnvelopeWithDelay(ctx context.Context, wait func(context.Context) error) (status int, interimStatuses []int) {
-	request := f.buildRequest(testRequest{method: http.MethodGet, path: f.createEnvelope()})
+func (f *fixture) readEnvelopeWithDelay(ctx context.Context, requestHeaders headers, wait func(context.Context) error) (status int, interimStatuses []int) {
+	request := f.buildRequest(testRequest{method: http.MethodGet, path: f.createEnvelope(), headers: requestHeaders})
 	f.store.intercept = wait
 	response, err := f.client.Do(request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		Got1xxResponse: func(code int, _ textproto.MIMEHeader) error {
@@ -38,7 +38,7 @@ func sleepUntimed(ctx context.Context, duration time.Duration) error {
 func TestLongCheckOfARecordIsNeverSilentFor4Seconds(t *testing.T) {
 	runWithFakeClock(t, func(t *testing.T, f *fixture) {
 		f.limits.progressTimeout = defaultLimits.progressTimeout
-		status, interimStatuses := f.startPipeServer().readEnvelopeWithDelay(t.Context(), func(ctx context.Context) error { return sleepUntimed(ctx, 10*time.Second) })
+		status, interimStatuses := f.startPipeServer().readEnvelopeWithDelay(t.Context(), nil, func(ctx context.Context) error { return sleepUntimed(ctx, 10*time.Second) })
 		require.Equal(t, http.StatusOK, status)
 		require.Equal(t, []int{100, 100, 100}, interimStatuses)
 	})
@@ -48,7 +48,7 @@ func TestLongCheckOfARecordSendsInterimResponsesOverHTTP2(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.startTLSServer()
-	status, interimStatuses := f.readEnvelopeWithDelay(t.Context(), func(ctx context.Context) error { return sleepUntimed(ctx, 2*interimInterval) })
+	status, interimStatuses := f.readEnvelopeWithDelay(t.Context(), nil, func(ctx context.Context) error { return sleepUntimed(ctx, 2*interimInterval) })
 	require.Equal(t, http.StatusOK, status)
 	require.Contains(t, interimStatuses, http.StatusContinue)
 }
@@ -56,7 +56,7 @@ func TestLongCheckOfARecordSendsInterimResponsesOverHTTP2(t *testing.T) {
 func TestReadThatTimesOutGetsNoInterimResponse(t *testing.T) {
 	runWithFakeClock(t, func(t *testing.T, f *fixture) {
 		f.limits.progressTimeout = defaultLimits.progressTimeout
-		status, interimStatuses := f.startPipeServer().readEnvelopeWithDelay(t.Context(), func(ctx context.Context) error { return clock.Sleep(ctx, time.Minute) })
+		status, interimStatuses := f.startPipeServer().readEnvelopeWithDelay(t.Context(), nil, func(ctx context.Context) error { return clock.Sleep(ctx, time.Minute) })
 		require.Equal(t, http.StatusServiceUnavailable, status)
 		require.Empty(t, interimStatuses)
 	})
@@ -67,10 +67,20 @@ func TestLongCheckOfARecordEndsWhenItsClientHasGone(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		results := make(chan error, 1)
-		f.startPipeServer().readEnvelopeWithDelay(ctx, func(ctx context.Context) error {
+		f.startPipeServer().readEnvelopeWithDelay(ctx, nil, func(ctx context.Context) error {
 			results <- sleepUntimed(ctx, time.Minute)
 			return ctx.Err()
 		})
 		require.ErrorIs(t, <-results, context.Canceled)
+	})
+}
+
+func TestFetchClientGetsEarlyHintsInsteadOfContinue(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, f *fixture) {
+		f.limits.progressTimeout = defaultLimits.progressTimeout
+		status, interimStatuses := f.startPipeServer().readEnvelopeWithDelay(t.Context(), headers{"Sec-Fetch-Mode": "cors"},
+			func(ctx context.Context) error { return sleepUntimed(ctx, 4*time.Second) })
+		require.Equal(t, http.StatusOK, status)
+		require.Equal(t, []int{http.StatusEarlyHints}, interimStatuses)
 	})
 }

@@ -43,7 +43,7 @@ func (*memoryExchange) GetClientState() httpserver.ClientState { return httpserv
 func (*memoryExchange) WatchDisconnect(func())                 {}
 func (*memoryExchange) AddHeader(_, _ string)                  {}
 func (e *memoryExchange) WriteHeader(status int, _ int64)      { e.status = status }
-func (*memoryExchange) WriteInterimResponse() error            { return nil }
+func (*memoryExchange) WriteInterimResponse(int) error         { return nil }
 func (*memoryExchange) Flush() error                           { return nil }
 
 func (e *memoryExchange) WriteBody(data []byte) error {

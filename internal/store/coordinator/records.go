@@ -95,8 +95,13 @@ func (s *EnvelopeService) readRecordPage(ctx context.Context, key ids.EnvelopeKe
 
 func checkStepFiles(ctx context.Context, key ids.EnvelopeKey, steps []*envelope.Step, checkFiles fileCheck) error {
 	var files []ids.FileInfo
+	isListed := map[ids.FileKey]bool{}
 	for _, step := range steps {
-		files = append(files, step.Request.GetFileInfos(key.GetTenant())...)
+		for _, file := range step.Request.GetFileInfos(key.GetTenant()) {
+			if !isListed[file.Key] {
+				isListed[file.Key], files = true, append(files, file)
+			}
+		}
 	}
 	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
 	return checkFiles(ctx, files)
