@@ -37,14 +37,15 @@ At 0.5 Mbit/s with an MTU of 9,000, which is seven full packets per second, both
 With an earlier version, nodes received no frame at all there for up to 15 s. A node that receives nothing cannot tell that from a cut, after which the site must accept new envelopes within 3 s.
 A longer timeout would break that promise instead.
 
-A model that did not write this argument checked it. It holds for the first silence, but not once the link has shown that its silences end by themselves. The same is true of a site whose cores are starved (K38).
+A model that did not write this argument checked it. It holds for the first silence, but not once the link has shown that its silences end by themselves.
 
-**Fix.** A round trip that has twice risen by 300 ms, without a steady second since, is *persistent jitter*. While that holds and the witness hears the other site, a verdict needs 20 s without any reply.
-The witness stops hearing a lost site within 0.7 s, so its failover takes no longer. A constant delay, and one stall or healed cut, give only one such rise.
+**Fix.** A round trip that has twice risen by 300 ms, with neither a prompt reply nor a steady second since, is *persistent jitter*. While that holds and the witness hears the other site, a verdict needs 20 s without any reply.
+The witness stops hearing a lost site within 0.7 s, so its failover takes no longer. A constant delay gives only one such rise.
 
-**Tests.** `TestLossyLinkToASiteThatTheWitnessHearsGivesNoVerdict` and `TestStarvedSiteThatTheWitnessHearsGivesNoVerdict` fail without the fix. The other tests of `jitter_test.go` bound the delays. All run the detectors in a simulation; no real link was tried.
+**Tests.** `TestLossyLinkToASiteThatTheWitnessHearsGivesNoVerdict` fails without the fix. The other tests of `jitter_test.go` bound the delays. All run the detectors in a simulation; no real link was tried.
 
 **What failed.** Three replies with equal round trips first ended the jitter. The replies that the end of one stall releases are equal too.
+The next version ignored prompt replies, so that it also covered a site whose cores stall again and again (K38). That looks exactly like a link that flaps, and `TestFlappingLink` then had 209 requests refused in a cut.
 
 **Cost.** If a link with persistent jitter is cut, creates get 503 for up to 20 s instead of about 2 s.
 
@@ -52,6 +53,7 @@ The witness stops hearing a lost site within 0.7 s, so its failover takes no lon
 
 - The first silence of 2 s, if it precedes the second late reply. In the simulation, a sudden loss of 60% began so in most seeds. Every process then has the messages of a cut, in which creates must be accepted.
 - A site that the witness does not hear either, as when both share the lossy link. It has the messages of a lost site, which must fail over.
+- Stalls of over 2 s with prompt replies between them, which a flapping link gives too.
 - 20 s without any reply.
 
 `TestLinkThatDropsMostPacketsGivesNoVerdict`, with a sudden loss of 60% and no witness, is expected to fail.

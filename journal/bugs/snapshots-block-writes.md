@@ -22,7 +22,7 @@ so the test does not prove an election. No fix was tried: a node cannot tell a l
 A call that times out at a leader which counts as up now gives `timeout`. The test still got `no_quorum` in 2 of 4 runs, on a core that other work shared. Its log had
 nodes that counted as down for 0.2 to 0.9 s, so the elections are real. Its 2,000 clients form a closed loop within the minimum windows, so [shedding](../minimum-window.md) does not begin.
 
-A starved site whose replies keep coming late now causes [no verdict](lossy-link-gives-verdict.md#ee5-a-link-that-delivers-nothing-for-seconds) while the witness hears it. One that stalls for 1 s towards both is an outage.
+A starved site still causes a verdict if it stalls for 2 s, or for 1 s towards the witness too. [Tolerating repeated stalls](lossy-link-gives-verdict.md#ee5-a-link-that-delivers-nothing-for-seconds) was tried, and refused creates on a flapping link.
 
 **Not reproduced: `under_replicated` for 50 s after a total power loss.** All processes were killed at 200 actions/s, at a load average of about 500. The count was 0 within 1 s of the
 first status, 8 s after the start. For 18 s more it rose with the shards that had no leader, while nodes logged stalled disks. A kill drops no unsynced write, and the case was not rerun on machines.

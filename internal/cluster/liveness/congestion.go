@@ -36,14 +36,15 @@ type congestion struct {
 }
 
 func (c *congestion) recordRoundTrip(delayTicks, tickCount int) {
-	c.jitter.recordRoundTrip(delayTicks, tickCount)
 	if delayTicks <= c.baseRoundTripTicks || tickCount-c.baseTick >= baseRoundTripLifetimeTicks {
 		c.baseRoundTripTicks, c.baseTick = min(delayTicks, c.baseRoundTripTicks+1), tickCount
 	}
 	c.missingPromptReplyCount = max(c.missingPromptReplyCount-1, 0)
-	if delayTicks >= c.baseRoundTripTicks+minQueueTicks {
+	isLate := delayTicks >= c.baseRoundTripTicks+minQueueTicks
+	if isLate {
 		c.missingPromptReplyCount = minPromptReplyCount
 	}
+	c.jitter.recordRoundTrip(delayTicks, tickCount, isLate)
 }
 
 func (c *congestion) detectOutage(tickCount int) {

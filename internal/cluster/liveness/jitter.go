@@ -12,15 +12,15 @@ const (
 	maxSteadyGapTicks = 10
 )
 
-// jitterDetector recognizes a lossy link, or a starved site, by round trips that keep jumping. Either can be silent for
-// longer than a cut takes to its verdict. A long but constant delay, and a cut that has healed, have at most one spike.
+// jitterDetector recognizes a lossy link by round trips that are all late and keep jumping. Such a link can be silent for
+// longer than a cut takes to its verdict. A constant delay has one spike, and a link that flaps has prompt replies between its cuts.
 type jitterDetector struct {
 	lastDelayTicks, spikeCount int
 	// These are values of the prober's tickCount.
 	lastReplyTick, lastSpikeTick, lastChangeTick int
 }
 
-func (d *jitterDetector) recordRoundTrip(delayTicks, tickCount int) {
+func (d *jitterDetector) recordRoundTrip(delayTicks, tickCount int, isLate bool) {
 	changeTicks, gapTicks := delayTicks-d.lastDelayTicks, tickCount-d.lastReplyTick
 	d.lastDelayTicks, d.lastReplyTick = delayTicks, tickCount
 	if max(changeTicks, -changeTicks) >= minQueueTicks || gapTicks > maxSteadyGapTicks {
@@ -28,7 +28,9 @@ func (d *jitterDetector) recordRoundTrip(delayTicks, tickCount int) {
 	} else if tickCount-d.lastChangeTick >= minSteadyTicks {
 		d.spikeCount = 0
 	}
-	if changeTicks >= minSpikeTicks && (d.spikeCount == 0 || tickCount-d.lastSpikeTick >= spikeSpacingTicks) {
+	if !isLate {
+		d.spikeCount = 0
+	} else if changeTicks >= minSpikeTicks && (d.spikeCount == 0 || tickCount-d.lastSpikeTick >= spikeSpacingTicks) {
 		d.spikeCount, d.lastSpikeTick = d.spikeCount+1, tickCount
 	}
 }

@@ -45,17 +45,19 @@ func TestLossOfASiteBehindALossyLinkIsNotDelayedByItsJitter(t *testing.T) {
 	}
 }
 
-func TestOneSpikeOfTheRoundTripDoesNotDelayTheVerdictOnACut(t *testing.T) {
+func TestDelayWithoutPacketLossDoesNotDelayTheVerdictOnACut(t *testing.T) {
 	for name, causeSpike := range map[string]func(*simulation){
 		"constant delay": func(s *simulation) {
 			s.oneWayDelay += 200 * ms
 			s.runFor(5 * time.Second)
 		},
-		"pause of the peer site": func(s *simulation) {
-			s.setPaused(true, s.sites[siteB]...)
-			s.runFor(1500 * ms)
-			s.setPaused(false, s.sites[siteB]...)
-			s.runFor(100 * ms)
+		"repeated stalls": func(s *simulation) {
+			for range 4 {
+				s.setPaused(true, s.sites[siteB]...)
+				s.runFor(1200 * ms)
+				s.setPaused(false, s.sites[siteB]...)
+				s.runFor(300 * ms)
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -67,19 +69,5 @@ func TestOneSpikeOfTheRoundTripDoesNotDelayTheVerdictOnACut(t *testing.T) {
 				s.requireWithin(4*time.Second, siteA, hasVerdict)
 			}
 		})
-	}
-}
-
-// Each stall is longer than the one before it, as on cores whose load rises.
-func TestStarvedSiteThatTheWitnessHearsGivesNoVerdict(t *testing.T) {
-	for seed := range uint64(jitterSeedCount) {
-		s := startSimulation(t, seed, 3, 3)
-		s.setHeardByWitness(true)
-		for stall := 600 * ms; stall < 4*time.Second; stall += 400 * ms {
-			s.setPaused(true, s.sites[siteB]...)
-			s.requireThroughout(stall, siteA, hasNoVerdict)
-			s.setPaused(false, s.sites[siteB]...)
-			s.requireThroughout(100*ms, siteA, hasNoVerdict)
-		}
 	}
 }

@@ -74,9 +74,13 @@ func (c *call) finishOutsideRound() error {
 	}
 	select {
 	case <-c.outsideRound:
+	case <-c.ctx.Done():
+	}
+	select {
+	case <-c.outsideRound:
 		c.outsideRound = nil
 		return c.checkTokenDeadline()
-	case <-c.ctx.Done():
+	default:
 		return problem.Unavailablef(problem.ReasonTimeout, "no process outside this site has confirmed the time and the state of this node")
 	}
 }
