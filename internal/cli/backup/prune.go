@@ -93,28 +93,37 @@ func (p *pruner) pruneEntry(ctx context.Context, entry repository.Entry, maxPurg
 		p.reportEnvelope(entry.Key, fmt.Errorf("not pruned: %w", err))
 		return nil
 	case !isDue:
-		p.countOutcome(OutcomeRetained)
+		if len(entry.Bundles) > 0 {
+			p.countOutcome(OutcomeRetained)
+		}
 		return nil
 	}
 	if err := p.Repository.EraseUnfinishedBundles(ctx, entry); err != nil {
 		return err
 	}
 	return p.queueDeletion(ctx, nil, func(ctx context.Context) error {
-		err := p.Repository.PruneBundles(ctx, entry)
-		if err == nil && len(entry.Bundles) > 0 {
+		// The listing of entry precedes the lock, so a run may have added a bundle since. The next prune checks that one.
+		relisted, err := p.Repository.ReadEntry(ctx, p.source, entry.Key)
+		if err != nil || !relisted.HasSameObjects(entry) {
+			return err
+		}
+		if err = p.Repository.PruneBundles(ctx, entry); err == nil && len(entry.Bundles) > 0 {
 			p.countOutcome(OutcomePruned)
 		}
 		return err
 	})
 }
 
+// isPruneDue also applies maxPurgeTime to an entry without bundles, because a run may be uploading its first one.
 func (p *pruner) isPruneDue(ctx context.Context, entry repository.Entry, maxPurgeTime time.Time) (bool, error) {
-	if entry.HasOnlyTombstone() {
+	if entry.IsPruned {
 		return true, nil // Nothing of it can be recovered.
 	}
 	stored, err := p.Repository.ReadTombstone(ctx, entry)
 	if err != nil || getPurgeTime(stored).After(maxPurgeTime) {
 		return false, err
+	} else if len(entry.Bundles) == 0 {
+		return true, nil
 	}
 	live, err := p.Cluster.ReadRecord(ctx, entry.Key.GetOrigin(), entry.Key)
 	if err == nil && live.GetTombstone() == nil {
