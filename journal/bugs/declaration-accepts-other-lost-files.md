@@ -1,6 +1,6 @@
-# JR3: `declare-destroyed` hid lost files that envelopes still list
+# JR3, JB8: `declare-destroyed` hid lost files that envelopes still list
 
-**Found by** a reviewer of the operator's confirmations, a model, by reading. Another model reproduced it on processes.
+**Found by** a reviewer of the operator's confirmations, a model, by reading. Another model reproduced it on processes. An independent tester of backups, a model, found it as JB8, with the files of missing bundles.
 
 **Symptom.** All copies of an envelope's file are damaged, and the status reports `files_lost`. After the other site is declared destroyed, the finding is gone and the command has printed nothing, while the envelope answers 503.
 

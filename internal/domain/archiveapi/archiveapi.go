@@ -61,6 +61,8 @@ type NodeView struct {
 	MoveTimeUnixMicro int64  `json:"move_time_unix_micro,omitzero"`
 	// Error is empty if the node's latest check of the attached archive's identity has succeeded.
 	Error string `json:"error,omitzero"`
+	// PendingRepairCount counts the damaged bundles of the shards that the node leads, except those with a file at neither site.
+	PendingRepairCount int64 `json:"pending_repair_count,omitzero"`
 }
 
 // Status describes the archive of a site, for the shards that one node or any node leads.

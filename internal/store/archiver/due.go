@@ -3,9 +3,11 @@ package archiver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/records/shard"
 )
@@ -98,7 +100,16 @@ func (s *session) hasDueRows(rows shard.Reader, _ *shard.ArchiveState) bool {
 	return len(s.listDueRows(rows, nil, 1)) > 0
 }
 
+// isUnrepairable reports whether the bundle is damaged, and its envelope has no file or one that is at neither site.
+func (r *locateResult) isUnrepairable() bool {
+	_, hasLostFile := errors.AsType[*storeapi.LostFilesError](r.err)
+	return r.source.Locator.GetIsDamaged() && (hasLostFile || len(r.source.Files) == 0)
+}
+
 func (s *session) archiveDueEnvelopes(ctx context.Context) error {
+	unrepairableKeys := map[ids.EnvelopeKey]bool{}
+	storeUnrepairableCount := func() { s.unrepairableCounts[s.shard].Store(int64(len(unrepairableKeys))) }
+	defer storeUnrepairableCount()
 	return s.walkQueue(ctx, s.listDueRows, func(page []*shard.QueueRow) (firstFailure, err error) {
 		// A shard that owes files may have been reseeded, and so have bundles without locators.
 		locate := (*session).archiveEnvelope
@@ -107,9 +118,19 @@ func (s *session) archiveDueEnvelopes(ctx context.Context) error {
 				locate = (*session).archiveNewEnvelope
 			}
 		})
+		// A peer site that is being rebuilt may lack a file now, and find it in its archive later.
+		isPeerCaughtUp := s.options.Shards.IsPeerCaughtUp(ctx, s.shard)
 		batch := *s
 		batch.isThrottled = page[0].TimeUnixMicro < s.getDueTime()-backlogAge.Microseconds()
 		_, err = batch.locateEnvelopes(ctx, getEnvelopeKeys(page), locate, func(results locateResults, change *shard.ArchiveChange) {
+			for key, result := range results {
+				if isPeerCaughtUp && result.isUnrepairable() {
+					unrepairableKeys[key] = true
+				}
+			}
+			if slices.ContainsFunc(change.Locators, func(each *shard.LocatorChange) bool { return each.Previous.GetIsDamaged() }) {
+				storeUnrepairableCount() // The source of this repair may also have the files that the previous pass has missed.
+			}
 			for _, row := range page {
 				switch result := results[ids.EnvelopeKey(row.EnvelopeKey)]; {
 				case result.err != nil:

@@ -94,7 +94,9 @@ type Service struct {
 	checkedStore atomic.Pointer[sitearchive.Attachment]
 	// locatorLocks, by shard, keep the archiving and the drain from copying one envelope twice.
 	locatorLocks []*semaphore.Weighted
-	suspects     chan ids.EnvelopeKey
+	// unrepairableCounts, by shard, has the damaged bundles for which the latest pass over the due rows has found no source.
+	unrepairableCounts []atomic.Int64
+	suspects           chan ids.EnvelopeKey
 
 	mutex     sync.Mutex
 	isRunning map[taskKey]bool
@@ -116,8 +118,8 @@ type session struct {
 func New(options Options) *Service {
 	s := &Service{
 		options: options, batchTurn: semaphore.NewWeighted(1), scrubTurn: semaphore.NewWeighted(1), envelopeSlots: semaphore.NewWeighted(maxOpenEnvelopes),
-		recordMemory: options.Memory.NewBackgroundShare(),
-		suspects:     make(chan ids.EnvelopeKey, maxSuspectCount), isRunning: map[taskKey]bool{}, adoptions: map[ids.Shard]*adoption{}, isSuspect: map[ids.EnvelopeKey]bool{},
+		recordMemory: options.Memory.NewBackgroundShare(), unrepairableCounts: make([]atomic.Int64, options.ShardCount),
+		suspects: make(chan ids.EnvelopeKey, maxSuspectCount), isRunning: map[taskKey]bool{}, adoptions: map[ids.Shard]*adoption{}, isSuspect: map[ids.EnvelopeKey]bool{},
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	for range options.ShardCount {

@@ -37,6 +37,11 @@ func (s *Service) GetNodeView() archiveapi.NodeView {
 	} else if record != nil && (checked == nil || !checked.HasSameStore(s.options.Archives.GetAttachment())) {
 		view.Error = fmt.Sprintf("node %s has not checked its identity yet", self)
 	}
+	for _, id := range s.options.Shards.ListLedShards() {
+		_ = s.options.Shards.PeekShard(id, func(rows shard.Reader) {
+			view.PendingRepairCount += max(shard.ReadHeader(rows).GetArchive().GetDamagedLocatorCount()-s.unrepairableCounts[id].Load(), 0)
+		})
+	}
 	return view
 }
 

@@ -6,11 +6,11 @@ import (
 
 // AddArchiveView takes the view of one node.
 func (s *Summary) AddArchiveView(view archiveapi.NodeView) {
-	s.ArchiveViews = append(s.ArchiveViews, &ArchiveView{ArchiveId: view.ArchiveID, MoveTimeUnixMicro: view.MoveTimeUnixMicro, Error: view.Error})
+	s.ArchiveViews = append(s.ArchiveViews, &ArchiveView{ArchiveId: view.ArchiveID, MoveTimeUnixMicro: view.MoveTimeUnixMicro, Error: view.Error, PendingRepairCount: view.PendingRepairCount})
 }
 
-// findArchiveObstacle returns "" if each node of a site can serve the files for which its shards have locators. The files of a
-// damaged bundle are owed instead. The result completes "the archive of the site". s may be nil.
+// findArchiveObstacle returns "" if each node of a site can serve the files for which its shards have locators.
+// The result completes "the archive of the site". s may be nil.
 func (s *Summary) findArchiveObstacle() string {
 	for _, summary := range s.indexShards() {
 		state := summary.GetHeader().GetArchive()
@@ -27,6 +27,9 @@ func (s *Summary) findArchiveObstacle() string {
 				return "was replaced, and is not complete yet"
 			case state.Scrub.GetCompletedStartTimeUnixMicro() < view.MoveTimeUnixMicro:
 				return "was moved, and is not read back yet"
+			case view.PendingRepairCount > 0:
+				// The owed list is no evidence, because a declaration and an accepted loss empty it.
+				return "has damaged bundles that are not repaired yet"
 			}
 		}
 	}

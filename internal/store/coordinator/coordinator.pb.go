@@ -348,12 +348,13 @@ func (x *Replica) GetNode() uint32 {
 
 // ArchiveView is an archiveapi.NodeView.
 type ArchiveView struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	ArchiveId         uint64                 `protobuf:"fixed64,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
-	MoveTimeUnixMicro int64                  `protobuf:"varint,2,opt,name=move_time_unix_micro,json=moveTimeUnixMicro,proto3" json:"move_time_unix_micro,omitempty"`
-	Error             string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ArchiveId          uint64                 `protobuf:"fixed64,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	MoveTimeUnixMicro  int64                  `protobuf:"varint,2,opt,name=move_time_unix_micro,json=moveTimeUnixMicro,proto3" json:"move_time_unix_micro,omitempty"`
+	Error              string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	PendingRepairCount int64                  `protobuf:"varint,4,opt,name=pending_repair_count,json=pendingRepairCount,proto3" json:"pending_repair_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ArchiveView) Reset() {
@@ -407,6 +408,13 @@ func (x *ArchiveView) GetError() string {
 	return ""
 }
 
+func (x *ArchiveView) GetPendingRepairCount() int64 {
+	if x != nil {
+		return x.PendingRepairCount
+	}
+	return 0
+}
+
 var File_internal_store_coordinator_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_store_coordinator_coordinator_proto_rawDesc = "" +
@@ -442,12 +450,13 @@ const file_internal_store_coordinator_coordinator_proto_rawDesc = "" +
 	"\x0flow_space_nodes\x18\xa9\x05 \x03(\rR\rlowSpaceNodes\"3\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\rR\x04node\"s\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\"\xa5\x01\n" +
 	"\vArchiveView\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12/\n" +
 	"\x14move_time_unix_micro\x18\x02 \x01(\x03R\x11moveTimeUnixMicro\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05errorB2Z0serafin.example/store/internal/store/coordinatorb\x06proto3"
+	"\x05error\x18\x03 \x01(\tR\x05error\x120\n" +
+	"\x14pending_repair_count\x18\x04 \x01(\x03R\x12pendingRepairCountB2Z0serafin.example/store/internal/store/coordinatorb\x06proto3"
 
 var (
 	file_internal_store_coordinator_coordinator_proto_rawDescOnce sync.Once
