@@ -162,7 +162,7 @@ func (c *catalog) replaceExport(loaded *repository.Envelope, path string) error 
 func (c *catalog) writeExport(loaded *repository.Envelope, path string) error {
 	key := loaded.Record.GetKey()
 	record, recordErr := client.ParseRecord(envelope.AppendRecordJSON(nil, key.GetID(), key.GetOrigin(), loaded.Record.GetChain()))
-	encodedKeys, encodeErr := json.Marshal(c.sealKeys)
+	encodedKeys, encodeErr := json.Marshal(loaded.SealKeys)
 	keys, keysErr := client.ParseKeySet(encodedKeys)
 	if err := cmp.Or(recordErr, encodeErr, keysErr); err != nil {
 		return err

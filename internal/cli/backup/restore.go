@@ -12,6 +12,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 	"golang.org/x/sync/semaphore"
 
+	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cli/backup/repository"
 	"serafin.example/store/internal/domain/backupapi"
 )
@@ -46,6 +47,9 @@ type restore struct {
 	// isContinuation means that the cluster has an unfinished full restore of this repository, whose output may be lost.
 	isContinuation bool
 	fullDisks      fullDiskObserver
+	// sealKeyMutex guards clusterSealKeys.
+	sealKeyMutex    syncutil.ChannelMutex
+	clusterSealKeys jose.JSONWebKeySet
 	// These have the sizes Concurrency, maxLoadedBytes and maxUploadBytes.
 	transferSlots, loadedBytes, uploadBytes *semaphore.Weighted
 }
@@ -178,8 +182,9 @@ func (r *restore) checkEntry(ctx context.Context, entry repository.Entry, verifi
 
 // importSelection imports the keys and policies first, so that no envelope is unverifiable or unprotected, and then the envelopes that signers wait for.
 func (r *restore) importSelection(ctx context.Context, cluster backupapi.Cluster) error {
-	if err := r.importSealKeys(ctx, cluster.SealKeys); err != nil {
-		return fmt.Errorf("import the public seal keys: %w", err)
+	r.clusterSealKeys = cluster.SealKeys
+	if err := r.importSealKeys(ctx, r.sealKeys); err != nil {
+		return err
 	}
 	r.setStage("Restoring holds and policies")
 	if err := r.importPolicies(ctx, cluster); err != nil {
@@ -204,9 +209,12 @@ func (r *restore) importSelection(ctx context.Context, cluster backupapi.Cluster
 	return nil
 }
 
-func (r *restore) importSealKeys(ctx context.Context, live jose.JSONWebKeySet) error {
-	for _, key := range r.sealKeys.Keys {
-		if len(live.Key(key.KeyID)) > 0 {
+// importSealKeys is safe for concurrent use.
+func (r *restore) importSealKeys(ctx context.Context, stored jose.JSONWebKeySet) error {
+	r.sealKeyMutex.Lock()
+	defer r.sealKeyMutex.Unlock()
+	for _, key := range stored.Keys {
+		if len(r.clusterSealKeys.Key(key.KeyID)) > 0 {
 			continue
 		}
 		authority, err := r.options.OpenAuthority()
@@ -214,8 +222,9 @@ func (r *restore) importSealKeys(ctx context.Context, live jose.JSONWebKeySet) e
 			err = authority.ImportSealKey(ctx, key)
 		}
 		if err != nil {
-			return err
+			return fmt.Errorf("import the public seal keys: %w", err)
 		}
+		r.clusterSealKeys.Keys = append(r.clusterSealKeys.Keys, key)
 	}
 	return nil
 }

@@ -161,6 +161,9 @@ func describeConflict(relation backupapi.Relation) error {
 }
 
 func (r *restore) submitEnvelope(ctx context.Context, loaded *repository.Envelope) (backupapi.Relation, error) {
+	if err := r.importSealKeys(ctx, loaded.SealKeys); err != nil {
+		return "", err
+	}
 	if err := r.uploadFiles(ctx, loaded); err != nil {
 		return "", err
 	}

@@ -45,6 +45,8 @@ type Envelope struct {
 	Record *backupapi.Record
 	files  bundle.FileTable
 	roots  spool
+	// SealKeys has the keys that the caller has passed, and the later ones of the repository if Record needs one.
+	SealKeys jose.JSONWebKeySet
 	// rootOffsets locates each root in roots.
 	rootOffsets map[ids.Hash]int64
 }
@@ -89,7 +91,8 @@ func (r *Repository) ReadSharedRoots(ctx context.Context, entry Entry, name Bund
 }
 
 func (r *Repository) readBundle(ctx context.Context, entry Entry, name BundleName, sealKeys jose.JSONWebKeySet, loaded *Envelope) error {
-	return r.readObject(ctx, entry.getPrefix()+name.getObjectName(), func(plaintext io.Reader) error {
+	objectKey := entry.getPrefix() + name.getObjectName()
+	err := r.readObject(ctx, objectKey, func(plaintext io.Reader) error {
 		manifest, err := bundle.Verify(plaintext, name.Name, func(root bundle.File, content io.Reader) error {
 			if loaded.rootOffsets == nil {
 				return nil
@@ -107,6 +110,19 @@ func (r *Repository) readBundle(ctx context.Context, entry Entry, name BundleNam
 		}
 		return loaded.verifyRecord(entry.Key, name, sealKeys)
 	})
+	if loaded.SealKeys = sealKeys; !errors.Is(err, backupapi.ErrUnknownSealKey) {
+		return err
+	}
+	// A run stores a key before the first bundle that it has sealed, which may be after the caller has read sealKeys.
+	stored, err := r.ReadSealKeys(ctx)
+	if IgnoreDamage(err) != nil {
+		return err
+	}
+	loaded.SealKeys.Keys = slices.Concat(sealKeys.Keys, slices.DeleteFunc(stored.Keys, func(key jose.JSONWebKey) bool { return len(sealKeys.Key(key.KeyID)) > 0 }))
+	if err := loaded.verifyRecord(entry.Key, name, loaded.SealKeys); err != nil {
+		return newDamageError(objectKey, err)
+	}
+	return nil
 }
 
 func (e *Envelope) verifyRecord(key ids.EnvelopeKey, name BundleName, sealKeys jose.JSONWebKeySet) error {
