@@ -166,7 +166,8 @@ func (c *Client) requestRecord(ctx context.Context, key ids.EnvelopeKey, r reque
 		}
 		return nil
 	})
-	if problem.HasCode(err, problem.NotFound) {
+	// A declaration has given up the envelopes that only the destroyed site had.
+	if problem.HasCode(err, problem.NotFound) || GetReason(err) == problem.ReasonOriginDestroyed {
 		return nil, nil
 	}
 	return record, err
