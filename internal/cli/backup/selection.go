@@ -36,7 +36,7 @@ func (s Selection) getKeyPrefix() []byte {
 	return tenant[:]
 }
 
-var errEmptyRepository = errors.New("the repository is empty, because no `serafin backup run` has used it")
+var errEmptyRepository = errors.New("the repository is empty: no `serafin backup run` has used it, or its objects were deleted")
 
 // catalog is what a command reads before the envelopes.
 type catalog struct {

@@ -50,10 +50,7 @@ func (c *catalog) verifyNewestBundle(ctx context.Context, entry repository.Entry
 func (s Session) VerifyRepository(ctx context.Context) (Report, error) {
 	progress := s.startProgress("Verifying")
 	c, err := s.readCatalog(ctx, progress)
-	if errors.Is(err, errEmptyRepository) {
-		progress.printNote("The repository is empty.")
-		return progress.finishReport(nil)
-	} else if err != nil {
+	if err != nil {
 		return progress.finishReport(err)
 	}
 	c.rejectsExtraObjects = true
