@@ -82,10 +82,10 @@ func (f *backupFlags) setRun(run func(context.Context, backup.Session) error) {
 		ctx, stopSignals := handleClosedOutput(command.Context())
 		defer stopSignals()
 		session := backup.Session{Concurrency: f.concurrency, RetryTimeout: f.retryTimeout, Notes: command.ErrOrStderr()}
+		f.location.RetryTimeout = f.retryTimeout
 		if session.Repository, err = f.location.OpenRepository(ctx); err != nil {
 			return err
 		}
-		session.Repository.SetRetryTimeout(f.retryTimeout)
 		if f.cluster != nil {
 			cluster, err := f.cluster.ReadClusterWithToken()
 			if err != nil {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"serafin.example/store/internal/archive/objectstore"
 	"serafin.example/store/internal/cli/backup/repository"
@@ -16,6 +17,8 @@ import (
 type Location struct {
 	// URL is a directory or s3://BUCKET/PREFIX.
 	URL, KeyPath, CredentialsPath string
+	// RetryTimeout is passed to repository.OpenWithRetries.
+	RetryTimeout time.Duration
 }
 
 func (l Location) wrapError(err error) error {
@@ -93,6 +96,6 @@ func (l Location) OpenRepository(ctx context.Context) (*repository.Repository, e
 	if !objectstore.IsS3(l.URL) {
 		store = mountedStore{store, l.URL}
 	}
-	opened, err := repository.Open(ctx, store, key)
+	opened, err := repository.OpenWithRetries(ctx, store, key, l.RetryTimeout)
 	return opened, l.wrapError(err)
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"serafin.example/store/internal/archive/objectstore"
 )
@@ -107,7 +108,12 @@ func (r *Repository) recoverID(ctx context.Context, refused descriptor) string {
 
 // Open fails unless store holds a repository that was created with key. It leaves a damaged descriptor to CheckDescriptor.
 func Open(ctx context.Context, store objectstore.Store, key *Key) (*Repository, error) {
-	r := &Repository{store: store, key: key}
+	return OpenWithRetries(ctx, store, key, 0)
+}
+
+// OpenWithRetries is Open for a repository that repeats each request for retryTimeout after a transient failure of the store.
+func OpenWithRetries(ctx context.Context, store objectstore.Store, key *Key, retryTimeout time.Duration) (*Repository, error) {
+	r := &Repository{store: store, key: key, retryTimeout: retryTimeout}
 	found, err := r.readDescriptor(ctx)
 	if err == nil {
 		r.id = found.ID

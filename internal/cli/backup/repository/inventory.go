@@ -107,10 +107,12 @@ func (i *Inventory) mayLackObjects(ctx context.Context) (bool, error) {
 	isUnfinished, markerErr := i.repository.hasObject(ctx, unfinishedRunKey)
 	hasOverlap, overlapErr := i.repository.hasObject(ctx, concurrentRunsKey)
 	current, checkpointErr := i.repository.ReadCheckpoint(ctx, i.source)
-	if err := cmp.Or(lockErr, markerErr, overlapErr, checkpointErr); err != nil {
+	// The late write of a pinned checkpoint may have replaced a newer one.
+	isPinned, pinErr := i.repository.hasObject(ctx, checkpointPinsPrefix+i.firstCheckpoint.ID)
+	if err := cmp.Or(lockErr, markerErr, overlapErr, checkpointErr, pinErr); err != nil {
 		return false, err
 	}
-	if lockKey != "" || isUnfinished || hasOverlap || current.ID != i.firstCheckpoint.ID {
+	if lockKey != "" || isUnfinished || hasOverlap || isPinned || current.ID != i.firstCheckpoint.ID {
 		i.isIncomplete.Store(true)
 	}
 	return i.isIncomplete.Load(), nil

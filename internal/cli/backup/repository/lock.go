@@ -20,7 +20,7 @@ const (
 	exclusiveLockPrefix = locksPrefix + "exclusive-"
 	// LockPollInterval is the period at which a waiting process lists the locks.
 	LockPollInterval = 250 * time.Millisecond
-	// lockRequestTimeout bounds the write and the deletion of a lock, which no interruption ends.
+	// lockRequestTimeout bounds the write and the deletion of a lock, unless the retry timeout is longer.
 	lockRequestTimeout     = 30 * time.Second
 	maxReleaseAttemptCount = 3
 )
@@ -33,9 +33,14 @@ type Lock struct {
 	bypassedKey string
 }
 
+// detachContext returns a context for requests that no interruption ends.
+func (r *Repository) detachContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), max(lockRequestTimeout, r.retryTimeout))
+}
+
 // Release also works after ctx has ended. If the store fails, the process deletes the lock before it takes its next one.
 func (l *Lock) Release(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockRequestTimeout)
+	ctx, cancel := l.repository.detachContext(ctx)
 	defer cancel()
 	l.repository.endedLockKeys.Store(l.objectKey, true)
 	for attemptCount := 1; ; attemptCount++ {
@@ -72,7 +77,7 @@ func (r *Repository) putLock(ctx context.Context, prefix string) (*Lock, error) 
 	hostName, _ := os.Hostname() // The name is only a hint for the operator.
 	holder := fmt.Sprintf("process %d on host %q since %s", os.Getpid(), hostName, time.Now().UTC().Format(time.RFC3339))
 	// A canceled upload could complete after the release.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockRequestTimeout)
+	ctx, cancel := r.detachContext(ctx)
 	defer cancel()
 	if err := r.putBytes(ctx, lock.objectKey, []byte(holder)); err != nil {
 		return nil, cmp.Or(err, lock.Release(ctx))

@@ -17,7 +17,7 @@ const (
 	minReadRetryDelay   = 125 * time.Millisecond
 )
 
-// errUnreadable is wrapped by the damage of an object whose reads fail while the store serves another.
+// errUnreadable is wrapped by the damage of an object whose reads fail while the store serves another. A transient failure must outlast the retry timeout.
 var errUnreadable = errors.New("it is unreadable")
 
 // isProvenDamage reports whether err justifies giving up an object. An unreadable one may be intact.
@@ -73,14 +73,19 @@ func (o *objectReader) Read(buffer []byte) (int, error) {
 			return length, nil
 		case errors.Is(err, objectstore.ErrNotFound):
 			o.failure = newDamageError(o.objectKey, objectstore.ErrNotFound)
+		case attemptCount >= maxReadAttemptCount && objectstore.IsThrottled(err):
+			if attemptCount = 0; !retries.waitForRetry(o.ctx, err, o.repository.retryTimeout) {
+				o.failure = wrapStoreError(err)
+			}
 		case attemptCount > maxReadAttemptCount:
 			o.failure = newDamageError(o.objectKey, fmt.Errorf("%w: %w", errUnreadable, err))
 		case clock.Sleep(o.ctx, minReadRetryDelay<<(attemptCount-1)) != nil:
 			o.failure = wrapStoreError(err)
-		case attemptCount == maxReadAttemptCount && !o.canReadOtherObject():
-			if attemptCount = 0; !retries.waitForRetry(o.ctx, err, o.repository.retryTimeout) {
-				o.failure = wrapStoreError(err)
-			}
+		case attemptCount < maxReadAttemptCount:
+		case retries.waitForRetry(o.ctx, err, o.repository.retryTimeout):
+			attemptCount = 0
+		case !o.canReadOtherObject():
+			o.failure = wrapStoreError(err)
 		}
 	}
 	if o.ctx.Err() != nil {

@@ -233,8 +233,12 @@ func (r *Repository) deleteUnusedSegments(ctx context.Context, source Source, se
 	if err != nil {
 		return err
 	}
+	pinned, err := r.collectPinnedSegments(ctx)
+	if err != nil {
+		return err
+	}
 	isUsed := map[string]bool{}
-	for _, segment := range slices.Concat(slices.Collect(maps.Values(checkpoint.Inventory))...) {
+	for _, segment := range append(checkpoint.listSegments(), pinned...) {
 		isUsed[segment.ObjectKey] = true
 	}
 	var deletions errgroup.Group

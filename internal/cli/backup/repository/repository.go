@@ -41,12 +41,14 @@ type Repository struct {
 	store objectstore.Store
 	key   *Key
 	id    string
-	// retryTimeout is set by SetRetryTimeout.
+	// retryTimeout is how long a request is repeated after a transient failure of the store.
 	retryTimeout time.Duration
 	// transferredBytes counts the ciphertext that was read and written.
 	transferredBytes atomic.Int64
 	// endedLockKeys has the locks of this process that await their deletion.
 	endedLockKeys sync.Map
+	// unstoredPins has the checkpointPin for each object key that this process has yet to write.
+	unstoredPins sync.Map
 	// bypassedLockKey has the key of the last exclusive lock that has outlasted the timeout of LockSharedOrBypass.
 	bypassedLockKey atomic.Value
 	// hasSource is set once ReadSource has found one.
@@ -118,7 +120,7 @@ func (r *Repository) readBytes(ctx context.Context, objectKey string, decode fun
 	})
 }
 
-var validObjectKey = regexp.MustCompile(`^(repository\.json|source|checkpoint|unfinished-run|concurrent-runs|locks/(shared|exclusive)-\w+|seal-keys/[0-9a-f]{64}|inventory/\w+/\w{26,}|` +
+var validObjectKey = regexp.MustCompile(`^(repository\.json|source|checkpoint|unfinished-run|concurrent-runs|checkpoint-pins/\w+|locks/(shared|exclusive)-\w+|seal-keys/[0-9a-f]{64}|inventory/\w+/\w{26,}|` +
 	`envelopes/\d+/[0-9a-f]{66}/(tombstone|pruned|\d+(-[0-9a-f]{64}){2}(\.open)?(\.superseded)?)|policies/[0-9a-f]{66}/\d+-\w+|` +
 	`roots/[0-9a-f]{2}/[0-9a-f]+/(content|references/[0-9a-f]{66}))$`)
 

@@ -11,9 +11,6 @@ import (
 
 const minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 4 * time.Second
 
-// SetRetryTimeout sets how long a request is repeated after a transient failure of the store. It must precede concurrent use.
-func (r *Repository) SetRetryTimeout(timeout time.Duration) { r.retryTimeout = timeout }
-
 // retrier spaces the attempts of one request. The zero value precedes the first failure.
 type retrier struct {
 	firstFailureTime time.Time

@@ -39,8 +39,7 @@ func TestTransientFailuresAreRetriedUntilTimeout(t *testing.T) {
 		key, err := GenerateKey()
 		require.NoError(t, err)
 		store, ctx := objectstoretest.NewMemory(), t.Context()
-		r := &Repository{store: throttledListingStore{store}, key: key}
-		r.SetRetryTimeout(timeout)
+		r := &Repository{store: throttledListingStore{store}, key: key, retryTimeout: timeout}
 		require.NoError(t, errors.Join(r.putDescriptor(ctx), r.putBytes(ctx, "a/1", nil), r.putBytes(ctx, "a/2", nil), r.putBytes(ctx, "a/3", nil)))
 		requests := map[string]func() error{
 			"put":   func() error { return r.putBytes(ctx, "b", []byte("content")) },

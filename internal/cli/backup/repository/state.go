@@ -9,9 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
+
+	"serafin.example/store/internal/archive/objectstore"
 )
 
 const (
@@ -150,7 +153,12 @@ func (r *Repository) ReadCheckpoint(ctx context.Context, source Source) (*Checkp
 // PutCheckpoint sets checkpoint.ID.
 func (r *Repository) PutCheckpoint(ctx context.Context, checkpoint *Checkpoint) error {
 	checkpoint.ID, checkpoint.FormatVersion, checkpoint.RepositoryID = rand.Text(), formatVersion, r.id
-	return r.putJSON(ctx, checkpointKey, checkpoint)
+	var requestCount atomic.Int32
+	err := r.putJSON(objectstore.CountRequests(ctx, &requestCount), checkpointKey, checkpoint)
+	if count := requestCount.Load(); count > 1 || count == 1 && err != nil {
+		return cmp.Or(err, r.addCheckpointPin(ctx, checkpoint))
+	}
+	return err
 }
 
 // PutSealKey stores the public part of key. Each key has its own object, so no run can remove one.
