@@ -73,7 +73,9 @@ func (p *Provider) GetArchive() (*Archive, error) {
 	defer p.mutex.Unlock()
 	var err error
 	if p.current == nil || p.current.Attachment != attachment {
-		p.current, err = p.openArchive(attachment)
+		if p.current, err = nil, attachment.checkEndpoint(); err == nil {
+			p.current, err = p.openArchive(attachment)
+		}
 	}
 	return p.current, err
 }

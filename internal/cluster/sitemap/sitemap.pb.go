@@ -311,7 +311,7 @@ type ArchiveAttachment struct {
 	ScrubRequestTimeUnixMicro int64 `protobuf:"varint,8,opt,name=scrub_request_time_unix_micro,json=scrubRequestTimeUnixMicro,proto3" json:"scrub_request_time_unix_micro,omitempty"`
 	// The further fields need cluster version 6. A store whose object `identity` has a lower generation is an outdated copy.
 	Generation int64 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The endpoint in credentials_file at the time of the attachment.
+	// The endpoints in the nodes' credentials_file at the time of the attachment, separated by spaces.
 	Endpoint string `protobuf:"bytes,10,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// The bundles of a shard count once a scrub that started at or after this time has ended.
 	MoveTimeUnixMicro int64 `protobuf:"varint,11,opt,name=move_time_unix_micro,json=moveTimeUnixMicro,proto3" json:"move_time_unix_micro,omitempty"`

@@ -104,8 +104,12 @@ func (s *Service) attachArchive(ctx context.Context, plan attachPlan) error {
 	}
 	proposed := archive.Attachment
 	proposed.ID, proposed.Generation = found.ID, found.Generation
-	if err := s.probeStore(ctx, archive.Store, proposed, plan.needsProbe || plan.isMove(found)); err != nil {
+	endpoints, err := s.probeStore(ctx, archive.Store, proposed, plan.needsProbe || plan.isMove(found))
+	if err != nil {
 		return err
+	}
+	if plan.hasGenerations {
+		next.Endpoint = sitearchive.JoinEndpoints(append(endpoints, next.Endpoint))
 	}
 	// Only a store that is about to be attached gets a new generation, because that outranks all other copies.
 	watchdog.ReportProgress(ctx)

@@ -41,7 +41,7 @@ type attachPlan struct {
 func (p *attachPlan) isMove(found sitearchive.Identity) bool {
 	previous := p.previous
 	return previous != nil && found.ID == previous.Id && (p.next.Location != previous.Location || found.Generation < previous.Generation ||
-		previous.Endpoint != "" && p.next.Endpoint != previous.Endpoint)
+		sitearchive.IsOtherEndpoint(previous.Endpoint, p.next.Endpoint))
 }
 
 // selectIdentity sets the identity in p.next, and the checks that follow a move. found is zero for a store without an identity.

@@ -1,12 +1,14 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
+	"serafin.example/store/internal/archive/objectstore"
 	"serafin.example/store/internal/archive/sitearchive"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/net/transport"
@@ -43,7 +45,9 @@ type nodeReply struct {
 	FormerArchives map[ids.Shard]formerArchive `json:"former_archives,omitempty"`
 	// UnreadableFiles are the files of the envelopes whose bundles the completed adoptions could not read.
 	UnreadableFiles []ids.FileKey `json:"unreadable_files,omitempty"`
-	Error           string        `json:"error,omitempty"`
+	// Endpoint is that of nodeCall.Proposed at this node.
+	Endpoint string `json:"endpoint,omitempty"`
+	Error    string `json:"error,omitempty"`
 }
 
 // callNodes omits the nodes of this site that are down or do not answer.
@@ -88,7 +92,8 @@ func encodeNodeReply(call nodeCall, reply nodeReply, err error) ([]byte, error) 
 
 func (s *Service) serveNodeCall(ctx context.Context, call nodeCall, reply *nodeReply) (err error) {
 	if call.Proposed != nil {
-		return s.serveProbe(ctx, call)
+		reply.Endpoint, err = objectstore.ReadEndpoint(call.Proposed.Location, call.Proposed.CredentialsFile)
+		return cmp.Or(s.serveProbe(ctx, call), err)
 	}
 	summaries, _ := s.options.Shards.GetSummaries(ctx) // The caller asks again for the shards that are missing.
 	if call.ListsFormerArchives {

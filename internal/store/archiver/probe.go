@@ -20,26 +20,27 @@ import (
 const probePrefix = "probe-"
 
 // probeStore makes each running node check the identity of proposed. With writesObjects, each also writes an object, and reads
-// one that this node has written, which a read-only store and a copy of store fail.
-func (s *Service) probeStore(ctx context.Context, store objectstore.Store, proposed sitearchive.Attachment, writesObjects bool) error {
+// one that this node has written, which a read-only store and a copy of store fail. It returns the endpoint of each node.
+func (s *Service) probeStore(ctx context.Context, store objectstore.Store, proposed sitearchive.Attachment, writesObjects bool) (endpoints []string, _ error) {
 	call := nodeCall{Proposed: &proposed}
 	if writesObjects {
 		call.ProbeKey = probePrefix + rand.Text()
 		defer runProbeRequest(context.WithoutCancel(ctx), func(ctx context.Context) error { return store.Erase(ctx, call.ProbeKey) }) //nolint:errcheck // An Object Lock keeps the empty objects.
 		if err := runProbeRequest(ctx, func(ctx context.Context) error { return writeProbe(ctx, store, call.ProbeKey) }); err != nil {
-			return s.newAttachError(err)
+			return nil, s.newAttachError(err)
 		}
 	}
 	watchdog.ReportProgress(ctx)
 	replies := s.callNodes(ctx, call)
 	for _, node := range s.options.SiteMap.GetMap().GetNodes() {
 		if reply, hasReplied := replies[node]; reply.Error != "" {
-			return problem.Errorf(problem.InvalidTransition, "every node of the site must reach the same archive, but node %s fails: %s", node, reply.Error)
+			return nil, problem.Errorf(problem.InvalidTransition, "every node of the site must reach the same archive, but node %s fails: %s", node, reply.Error)
 		} else if !hasReplied && s.options.IsUp(node) {
-			return problem.Unavailablef(problem.ReasonTimeout, "node %s has not confirmed that it reaches the archive", node)
+			return nil, problem.Unavailablef(problem.ReasonTimeout, "node %s has not confirmed that it reaches the archive", node)
 		}
+		endpoints = append(endpoints, replies[node].Endpoint)
 	}
-	return nil
+	return endpoints, nil
 }
 
 func runProbeRequest(ctx context.Context, request func(context.Context) error) error {

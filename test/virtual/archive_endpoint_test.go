@@ -1,0 +1,42 @@
+package virtual
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/domain/archiveapi"
+)
+
+func TestRestartWithAnotherEndpointNeedsAnAttach(t *testing.T) {
+	runArchiverTest(t, func(t *testing.T, f *archiverFixture) {
+		request := archiveapi.AttachRequest{Location: "s3://bucket/b", CredentialsFile: filepath.Join(t.TempDir(), "s3.json"), ArchiveAfter: "0s"}
+		writeEndpoint := func(endpoint string) {
+			require.NoError(t, os.WriteFile(request.CredentialsFile, fmt.Appendf(nil, `{"endpoint":%q,"access_key_id":"id","secret_access_key":"secret"}`, endpoint), 0o600))
+		}
+		writeEndpoint("http://old")
+		f.attachOwnArchives("a")
+		f.waitForAttachment("b", request)
+		f.Virtual.GetObjectStore("http://new" + request.Location).ReplaceObjects(f.Virtual.GetObjectStore("http://old" + request.Location).CopyObjects())
+		f.finishEnvelopes(4)
+		f.waitForEviction()
+
+		writeEndpoint("http://new")
+		f.InjectFaults("stop b", "start b")
+		time.Sleep(20 * time.Second)
+		require.Equal(t, client.StateCatchingUp, f.getSiteStatus("b").State)
+		f.waitForArchive("b", "names the endpoint", func(status *archiveapi.Status) bool { return strings.Contains(status.Error, "has endpoint http://new") })
+		f.requireAllFiles("b")
+
+		f.waitForAttachment("b", request)
+		f.WaitForState("b", client.StateInSync)
+		f.InjectFaults("kill a")
+		f.requireAllFiles("b")
+	}, withFourShards)
+}
