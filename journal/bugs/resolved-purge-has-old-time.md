@@ -10,4 +10,4 @@
 
 **Tests.** `TestPurgeOfForkHasTimeOfItsResolution`, `TestPruneCorrectsTombstoneWithTimeOfLastStep`, `TestPruneCorrectsTombstoneWhoseBundleLacksLastStep`.
 
-**Cost.** A prune reads the manifest of each envelope that it deletes. It scans a shard's purges once if it needs a time. A tombstone of release 0.3 is not corrected if the repository has a finished branch and the other branch had a later step, and only a prune corrects one. `--purged-since` counts a merged purge from its merge.
+**Cost.** A prune reads the manifest of each envelope that it deletes. It scans a shard's purges once if it needs a time. A tombstone of release 0.3 is not corrected if the repository has a finished branch and the other branch had a later step. A prune and a full run ([JK3](purged-since-misses-old-tombstone.md)) correct the others. `--purged-since` counts a merged purge from its merge.

@@ -108,6 +108,12 @@ func (c *catalog) exportEntry(ctx context.Context, entry repository.Entry, optio
 			return OutcomeUnchanged, nil
 		}
 	}
+	if newest, isFound := entry.FindNewestBundle(); isFound && len(options.EnvelopeIDs) > 1 && options.StepHash == (ids.Hash{}) {
+		// An interrupted command may have written this file. writeExport refuses any other.
+		if written, _ := readExistingExport(ctx, path); written != nil && written.Hash == client.Hash(newest.StepHash) {
+			return OutcomeUnchanged, nil
+		}
+	}
 	if options.StepHash != (ids.Hash{}) {
 		if entry.Bundles = slices.DeleteFunc(entry.Bundles, func(name repository.BundleName) bool { return name.StepHash != options.StepHash }); len(entry.Bundles) == 0 {
 			return "", fmt.Errorf("no bundle ends with step %s", options.StepHash)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -16,7 +15,6 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cli/backup/repository"
-	"serafin.example/store/internal/domain/backupapi"
 )
 
 const (
@@ -34,7 +32,7 @@ type pruner struct {
 	// queuedRoots has the roots of deletions. A value is true if a bundle needs the root, although its reference may be missing.
 	queuedRoots map[ids.FileKey]bool
 	// purgeScans shares one call of scanRecentPurges among the envelopes of a shard.
-	purgeScans *lru.Cache[ids.Shard, func() (purgeTimes, error)]
+	purgeScans *lru.Cache[ids.Shard, purgeScan]
 }
 
 // PruneRepository deletes the bundles and holds of the envelopes that were purged at least retention ago, if the cluster
@@ -44,7 +42,7 @@ func (s Session) PruneRepository(ctx context.Context, retention time.Duration) (
 	c, err := s.readCatalog(ctx, progress)
 	if err == nil {
 		p := &pruner{catalog: c, queuedRoots: map[ids.FileKey]bool{}}
-		p.purgeScans, _ = lru.New[ids.Shard, func() (purgeTimes, error)](2 * maxActiveShardCount) // Only a size below 1 fails.
+		p.purgeScans, _ = lru.New[ids.Shard, purgeScan](2 * maxActiveShardCount) // Only a size below 1 fails.
 		err = p.runPrune(ctx, retention)
 	} else if errors.Is(err, errEmptyRepository) {
 		err = nil
@@ -130,47 +128,18 @@ func (p *pruner) isPruneDue(ctx context.Context, entry repository.Entry, maxPurg
 		err = errors.New("the cluster does not report it purged")
 	}
 	if err == nil {
-		err = p.correctPurgeTime(ctx, entry, stored, maxPurgeTime)
+		err = p.correctPurgeTime(ctx, entry, stored, p.getPurgeScan(ctx, entry.Shard, maxPurgeTime))
 	}
 	return err == nil && !getPurgeTime(stored).After(maxPurgeTime), err
 }
 
-// correctPurgeTime updates a tombstone that may have the time of the last step, which release 0.3 reported for the purge of a fork.
-func (p *pruner) correctPurgeTime(ctx context.Context, entry repository.Entry, stored *backupapi.Record, maxPurgeTime time.Time) error {
-	name, _ := entry.FindNewestBundle()
-	record, err := p.Repository.ReadRecord(ctx, entry, name)
-	if repository.IgnoreDamage(err) != nil || err == nil && !name.IsOpen && record.GetLastStep().TimeUnixMicro < stored.Tombstone.PurgeTimeUnixMicro {
-		return err
+// getPurgeScan shares one scan among the envelopes of shard.
+func (p *pruner) getPurgeScan(ctx context.Context, shard ids.Shard, maxPurgeTime time.Time) purgeScan {
+	scan := p.newPurgeScan(ctx, shard, maxPurgeTime)
+	if earlierScan, exists, _ := p.purgeScans.PeekOrAdd(shard, scan); exists {
+		return earlierScan
 	}
-	scan := sync.OnceValues(func() (purgeTimes, error) { return p.scanRecentPurges(ctx, entry.Shard, maxPurgeTime) })
-	if earlierScan, exists, _ := p.purgeScans.PeekOrAdd(entry.Shard, scan); exists {
-		scan = earlierScan
-	}
-	recentPurges, err := scan()
-	if purgeTime, isRecent := recentPurges[entry.Key]; isRecent && err == nil {
-		stored.Tombstone.PurgeTimeUnixMicro = purgeTime
-		return p.Repository.PutTombstone(ctx, &entry, stored)
-	}
-	return err
-}
-
-// purgeTimes has Unix times in microseconds.
-type purgeTimes = map[ids.EnvelopeKey]int64
-
-// scanRecentPurges returns the purges of shard after maxPurgeTime.
-func (p *pruner) scanRecentPurges(ctx context.Context, shard ids.Shard, maxPurgeTime time.Time) (recentPurges purgeTimes, err error) {
-	recentPurges = purgeTimes{}
-	for _, site := range bothSites {
-		if _, err = p.Cluster.ScanShard(ctx, site, shard, backupapi.ScanMode_SCAN_MODE_PURGES, nil, func(key ids.EnvelopeKey, item *backupapi.ScanItem) error {
-			if purgeTime := item.Tombstone.GetPurgeTimeUnixMicro(); purgeTime > maxPurgeTime.UnixMicro() {
-				recentPurges[key] = purgeTime
-			}
-			return nil
-		}); err == nil {
-			break
-		}
-	}
-	return recentPurges, err
+	return scan
 }
 
 // pruneHolds deletes the policies of the envelopes of which only the tombstone remains.

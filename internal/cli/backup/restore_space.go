@@ -9,6 +9,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cli/backup/clusterapi"
+	"serafin.example/store/internal/domain/storeapi"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 // fullDiskObserver shares the cluster's status among the jobs of a restore.
 type fullDiskObserver struct {
 	mutex syncutil.ChannelMutex
-	// fullTime is when the status last showed a full disk.
+	// fullTime is when the status last showed a full disk and no outage of a site.
 	fullTime time.Time
 }
 
@@ -32,11 +33,24 @@ func (r *restore) hasRecentFullDisk(ctx context.Context) bool {
 	for _, site := range bothSites {
 		if time.Since(o.fullTime) < spacePollInterval {
 			break
-		} else if isFull, err := r.Cluster.HasFullDisk(ctx, site); isFull && err == nil {
+		} else if isFull, err := r.Cluster.HasFullDisk(ctx, site); isFull && err == nil && !r.hasSiteOutage(ctx) {
 			o.fullTime = time.Now()
 		}
 	}
 	return time.Since(o.fullTime) < max(r.RetryTimeout, minResumeTimeout)
+}
+
+// hasSiteOutage reports whether a site does not answer, or the sites are cut although neither is fenced. Free space ends neither.
+func (r *restore) hasSiteOutage(ctx context.Context) bool {
+	var isAlone, isFenced bool
+	for _, site := range bothSites {
+		status, err := r.Cluster.GetStatus(ctx, site)
+		if err != nil {
+			return true
+		}
+		isAlone, isFenced = isAlone || status.State == storeapi.Alone, isFenced || status.Mode == storeapi.ModeFenced
+	}
+	return isAlone && !isFenced
 }
 
 // retryWhileDisksAreFull also covers a site that has fenced itself for lack of space, for which the cluster answers with other reasons than disk_full.

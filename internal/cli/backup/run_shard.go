@@ -28,6 +28,8 @@ type shardRun struct {
 	batch, pendingTasks map[ids.EnvelopeKey]*envelopeTask
 	// hasUnlistedTasks means that pendingTasks was full.
 	hasUnlistedTasks bool
+	// retainedPurges has the entries with a tombstone and bundles that a comparison has listed.
+	retainedPurges map[ids.EnvelopeKey]repository.Entry
 	// gaps is indexed by site.
 	gaps [2]clusterapi.ScanGaps
 	jobs sync.WaitGroup
@@ -39,7 +41,7 @@ type shardRun struct {
 
 func (r *run) backUpShard(ctx context.Context, shard ids.Shard, stored repository.ShardCheckpoint) (next repository.ShardCheckpoint, err error) {
 	s := &shardRun{
-		run: r, shard: shard,
+		run: r, shard: shard, retainedPurges: map[ids.EnvelopeKey]repository.Entry{},
 		batch: map[ids.EnvelopeKey]*envelopeTask{}, pendingTasks: map[ids.EnvelopeKey]*envelopeTask{}, undatedPurges: map[ids.EnvelopeKey]undatedPurge{},
 	}
 	defer s.jobs.Wait()
@@ -53,6 +55,9 @@ func (r *run) backUpShard(ctx context.Context, shard ids.Shard, stored repositor
 	site, err := s.scanBothSites(ctx)
 	if err == nil {
 		err = s.retryPendingTasks(ctx, site, stored.Pending)
+	}
+	if err == nil && r.options.ignoresCursors() {
+		err = s.correctRetainedPurges(ctx)
 	}
 	if err != nil {
 		return stored, err
@@ -162,6 +167,9 @@ func (s *shardRun) compareWithListing(ctx context.Context, site ids.Site) (clust
 		if hasEntry && entry.Key == key {
 			listed = entry
 			entry, listErr, hasEntry = readEntry()
+		}
+		if listed.HasTombstone && !listed.HasOnlyTombstone() {
+			s.retainedPurges[key] = listed
 		}
 		if isEntryCurrent(listed, item) && listed.MissingErr == nil && !s.options.IsRepair {
 			if s.countEnvelope(key, OutcomeUnchanged); !listed.IsRecorded {
