@@ -35,7 +35,7 @@ func TestClosedTerminalOrPipeLeavesNoBackupLock(t *testing.T) {
 	}
 
 	// env restores the default effect of SIGHUP, which nohup may have disabled for this process.
-	prune := exec.CommandContext(ctx, "env", append([]string{"--default-signal=HUP", testcluster.GetExecutable(t)}, repository.newCommand("prune", "--retry-timeout", "10m")...)...)
+	prune := exec.CommandContext(ctx, "env", append([]string{"--default-signal=HUP", testcluster.GetExecutable(t)}, repository.newCommand("prune", "--keep-purged", "0s", "--retry-timeout", "10m")...)...)
 	require.NoError(t, prune.Start())
 	f.WaitUntil("the prune has its lock", func() error {
 		if paths := listPruneLocks(); len(paths) != 1 {
@@ -51,7 +51,7 @@ func TestClosedTerminalOrPipeLeavesNoBackupLock(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	require.NoError(t, errors.Join(err, reader.Close()))
 	defer writer.Close()
-	prune = exec.CommandContext(ctx, testcluster.GetExecutable(t), repository.newCommand("prune", "--retry-timeout", "5500ms")...)
+	prune = exec.CommandContext(ctx, testcluster.GetExecutable(t), repository.newCommand("prune", "--keep-purged", "0s", "--retry-timeout", "5500ms")...)
 	prune.Stdout, prune.Stderr = writer, writer
 	require.EqualError(t, prune.Run(), "exit status 1")
 	require.Empty(t, listPruneLocks())
