@@ -25,7 +25,7 @@ func (f *archiverFixture) deleteBundles(site string) {
 }
 
 func (f *archiverFixture) acceptLostFiles(site string) {
-	f.WaitForStatus(site, "reports each file as lost", func(status client.SiteStatus) bool { return int(status.FilesLost) == len(f.files) })
+	f.WaitForStatus(site, "reports each file as lost", func(status client.SiteStatus) bool { return status.FilesLost == len(f.files) })
 	f.WaitUntil("the losses are accepted", func() error {
 		_, err := f.GetOperator().AcceptLostFiles(f.t.Context(), site)
 		return err
