@@ -2,12 +2,14 @@ package operator_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -74,9 +76,13 @@ func TestStatusAndExplanationFollowFaults(t *testing.T) {
 	t.Log("Without the witness and the other site, a step stays tentative.")
 	f.ApplyFaults("kill witness")
 	f.waitForStatusFinding("witness_unreachable")
-	f.ApplyFaults("pause b")
-	f.sendRequest("a1", "POST", "/v1/envelopes/"+id+"/actions", f.File.Tokens[testcluster.Tenant], `{"type":"view","party_id":"p1"}`)
-	f.ApplyFaults("kill b")
+	// Site b confirms the time of the step, but cannot store it without its file.
+	f.ApplyFaults("hold bulk")
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	_, err := f.NewSiteClient("a").ApplyAction(ctx, id, client.ActionRequest{Type: client.StepView, PartyID: "p1", Files: []client.File{client.NewFile("shown.pdf", []byte("shown"))}})
+	require.Error(t, err)
+	f.ApplyFaults("kill b", "heal")
 	require.Contains(t, f.waitForFindings(id, testcluster.Tenant, "no_grant", "tentative_steps", "site_unreachable").Findings[0].Summary, "witness is unreachable")
 	f.ApplyFaults("start witness", "start b")
 	f.waitUntilNoFindings()
