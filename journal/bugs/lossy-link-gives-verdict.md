@@ -39,21 +39,22 @@ A longer timeout would break that promise instead.
 
 A model that did not write this argument checked it. It holds for the first silence, but not once the link has shown that its silences end by themselves.
 
-**Fix.** A round trip that has twice risen by 300 ms, with neither a prompt reply nor a steady second since, is *persistent jitter*. While that holds and the witness hears the other site, a verdict needs 20 s without any reply.
+**Fix.** A round trip that has twice risen by 300 ms, with neither a prompt reply nor a steady second since, is *persistent jitter*. While that holds and the witness hears the other site, a verdict needs a silence of twice the longest round trip of that time, and at most 5 s.
 The witness stops hearing a lost site within 0.7 s, so its failover takes no longer. A constant delay gives only one such rise.
 
-**Tests.** `TestLossyLinkToASiteThatTheWitnessHearsGivesNoVerdict` fails without the fix. The other tests of `jitter_test.go` bound the delays. All run the detectors in a simulation; no real link was tried.
+**Tests.** In `TestLossyLinkToASiteThatTheWitnessHearsRarelyGivesAVerdict`, a minute with a loss of 40% gives a verdict in 10 of 40 seeds, and in 35 without the fix. The other tests of `jitter_test.go` bound the delays. All run the detectors in a simulation; no real link was tried.
 
 **What failed.** Three replies with equal round trips first ended the jitter. The replies that the end of one stall releases are equal too.
 The next version ignored prompt replies, so that it also covered a site whose cores stall again and again (K38). That looks exactly like a link that flaps, and `TestFlappingLink` then had 209 requests refused in a cut.
+A fixed silence of 20 s gave no verdict in 8 of 8 seeds at a loss of 45%, but refused creates for that long in a cut.
 
-**Cost.** If a link with persistent jitter is cut, creates get 503 for up to 20 s instead of about 2 s.
+**Cost.** If a link with persistent jitter is cut, the verdict takes up to 6.6 s instead of 4.3 s in the simulation, with the retransmissions in flight.
 
 **What remains.**
 
 - The first silence of 2 s, if it precedes the second late reply. In the simulation, a sudden loss of 60% began so in most seeds. Every process then has the messages of a cut, in which creates must be accepted.
 - A site that the witness does not hear either, as when both share the lossy link. It has the messages of a lost site, which must fail over.
 - Stalls of over 2 s with prompt replies between them, which a flapping link gives too.
-- 20 s without any reply.
+- A silence of over 5 s, as most minutes have at a loss of 45%.
 
 `TestLinkThatDropsMostPacketsGivesNoVerdict`, with a sudden loss of 60% and no witness, is expected to fail.

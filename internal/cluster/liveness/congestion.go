@@ -81,7 +81,7 @@ func (p *prober) isSilenceFromCongestion(t *target, windowTicks int) bool {
 		return false
 	case slices.ContainsFunc(p.targets, func(other *target) bool { return other.hasRefused }):
 		return false // The traffic may come from a node that has lost most of its site.
-	case p.isHeardByWitness && p.congestion.jitter.isPersistent() && replyAgeTicks < maxCongestedSilenceTicks:
+	case p.isHeardByWitness && replyAgeTicks < p.congestion.jitter.getToleratedSilenceTicks():
 		return true
 	case t.awaitedTicks >= maxCongestedSilenceTicks || replyAgeTicks >= maxReplyGapTicks:
 		return false

@@ -16,6 +16,8 @@ const (
 // longer than a cut takes to its verdict. A constant delay has one spike, and a link that flaps has prompt replies between its cuts.
 type jitterDetector struct {
 	lastDelayTicks, spikeCount int
+	// maxDelayTicks is the longest round trip since spikeCount was 0.
+	maxDelayTicks int
 	// These are values of the prober's tickCount.
 	lastReplyTick, lastSpikeTick, lastChangeTick int
 }
@@ -33,6 +35,15 @@ func (d *jitterDetector) recordRoundTrip(delayTicks, tickCount int, isLate bool)
 	} else if changeTicks >= minSpikeTicks && (d.spikeCount == 0 || tickCount-d.lastSpikeTick >= spikeSpacingTicks) {
 		d.spikeCount, d.lastSpikeTick = d.spikeCount+1, tickCount
 	}
+	if d.maxDelayTicks = max(d.maxDelayTicks, delayTicks); d.spikeCount == 0 {
+		d.maxDelayTicks = 0
+	}
 }
 
-func (d *jitterDetector) isPersistent() bool { return d.spikeCount >= minSpikeCount }
+// getToleratedSilenceTicks allows for one more retransmission than any reply has needed, which doubles its delay.
+func (d *jitterDetector) getToleratedSilenceTicks() int {
+	if d.spikeCount < minSpikeCount {
+		return 0
+	}
+	return min(2*d.maxDelayTicks, maxReplyGapTicks)
+}

@@ -3,6 +3,8 @@ package liveness
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 const jitterSeedCount = 8
@@ -15,16 +17,29 @@ func (s *simulation) setHeardByWitness(isHeard bool) {
 
 // startLossySimulation loses so many packets that a node often receives nothing for longer than the timeout of a cut.
 func startLossySimulation(t *testing.T, seed uint64) *simulation {
-	s := startOverloadedSimulation(t, seed, 3, 3)
+	s := startSimulation(t, seed, 3, 3)
 	s.setHeardByWitness(true)
-	s.packetLossRate = 0.45
+	s.oneWayDelay += 200 * ms
+	s.packetLossRate = 0.3
+	s.runFor(10 * time.Second)
+	s.packetLossRate = 0.4
 	return s
 }
 
-func TestLossyLinkToASiteThatTheWitnessHearsGivesNoVerdict(t *testing.T) {
-	for seed := range uint64(jitterSeedCount) {
-		startLossySimulation(t, seed).requireThroughout(time.Minute, siteA, hasNoVerdict)
+// Some silences still exceed what the earlier replies justify. Without jitterDetector, 35 seeds have a verdict.
+func TestLossyLinkToASiteThatTheWitnessHearsRarelyGivesAVerdict(t *testing.T) {
+	const seedCount, maxVerdictCount = 40, 15
+	verdictCount := 0
+	for seed := range uint64(seedCount) {
+		s := startLossySimulation(t, seed)
+		for deadline := s.now + time.Minute; s.now < deadline; s.advanceStep() {
+			if !s.holdsForAll(siteA, hasNoVerdict) {
+				verdictCount++
+				break
+			}
+		}
 	}
+	require.LessOrEqual(t, verdictCount, maxVerdictCount)
 }
 
 // The limit includes retransmissions that are in flight.
@@ -32,7 +47,7 @@ func TestCutOfALossyLinkGivesVerdict(t *testing.T) {
 	for seed := range uint64(jitterSeedCount) {
 		s := startLossySimulation(t, seed)
 		s.isCut = isCrossSite
-		s.requireWithin(24*time.Second, siteA, hasVerdict)
+		s.requireWithin(7*time.Second, siteA, hasVerdict)
 	}
 }
 
