@@ -111,7 +111,7 @@ const (
 	// StepPurge occurs only in the change feed.
 	StepPurge StepType = "purge"
 	// StepDuplicate occurs only in the change feed. It has the Event.DuplicateOf that a delivered create may have lacked,
-	// and the version and status of the envelope's previous event.
+	// and the version, status and pending parties of the envelope's previous event.
 	StepDuplicate StepType = "duplicate"
 )
 

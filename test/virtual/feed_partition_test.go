@@ -86,6 +86,8 @@ func checkDuplicateReport(t *testing.T, finalSites ...string) {
 		require.True(t, slices.ContainsFunc(consumer.events, func(event client.Event) bool { return slices.Contains(envelopeIDs, event.DuplicateOf) }),
 			"no event has duplicate_of")
 		require.Len(t, consumer.listEvents(client.StepDuplicate), 1)
+		report, previous := consumer.listEvents(client.StepDuplicate)[0], consumer.events[len(consumer.events)-2]
+		require.Equal(t, []any{previous.Version, previous.Status, previous.PendingPartyIDs}, []any{report.Version, report.Status, report.PendingPartyIDs})
 	}, useOneShard)
 }
 

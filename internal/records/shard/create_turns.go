@@ -2,12 +2,21 @@ package shard
 
 import "slices"
 
-// A Detach abandons all unconfirmed creates if one is an import, but must keep the others. So an attached leader
-// never has both kinds unconfirmed: a create stays in the queue until the peer has confirmed those of the other kind.
+// A Detach keeps or abandons all unconfirmed creates. It must abandon imports, and the creates that the peer has forwarded,
+// because the peer accepts those again after a Takeover. It must keep the others. So an attached leader never has both
+// kinds unconfirmed: a create stays in the queue until the peer has confirmed those of the other kind.
+
+func (o *operation) isAbandonable() bool { return o.Request.IsImport() || o.isForwarded }
+
+// hasUnconfirmedAbandonableCreates knows only the creates of this leader.
+func (e *operationEvaluator) hasUnconfirmedAbandonableCreates() bool {
+	turn := e.createTurn
+	return turn != nil && turn.isAbandonable && (turn.commandCount > 0 || turn.lastPosition > e.peer.confirmedPosition)
+}
 
 // createTurn describes the latest creates that the leader has proposed.
 type createTurn struct {
-	isImport bool
+	isAbandonable bool
 	// commandCount counts their commands that have not applied. lastPosition is at or after each of the others.
 	commandCount int
 	lastPosition uint64
@@ -43,14 +52,14 @@ func (e *operationEvaluator) removeHeldCreates() (held []*operation) {
 			return false
 		}
 		if e.createTurn == nil {
-			e.createTurn = &createTurn{isImport: !e.protocol.IsDetached && e.machine.hasUnconfirmedImport(), lastPosition: e.protocol.LogPosition}
+			e.createTurn = &createTurn{isAbandonable: !e.protocol.IsDetached && e.machine.hasUnconfirmedImport(), lastPosition: e.protocol.LogPosition}
 		}
 		turn := e.createTurn
 		if isFirst && turn.commandCount == 0 && turn.lastPosition <= e.peer.confirmedPosition {
-			turn.isImport, isNewTurn = o.Request.IsImport(), true
+			turn.isAbandonable, isNewTurn = o.isAbandonable(), true
 		}
 		isFirst = false
-		mustWait := turn.isImport != o.Request.IsImport() || !isNewTurn && len(held) > 0
+		mustWait := turn.isAbandonable != o.isAbandonable() || !isNewTurn && len(held) > 0
 		if mustWait {
 			held = append(held, o)
 		}

@@ -88,7 +88,7 @@ func (p *feedPager) newDuplicateReport(event *FeedEvent) *FeedEvent {
 	}
 	report := p.findPassedEvent(subject.steps)
 	if report != nil {
-		report.Row.PartyNumber, report.Row.PendingPartyIndexes = 0, nil
+		report.Row.PartyNumber = 0
 		report.IsDuplicateReport, report.DuplicateOf = true, other.key.GetID().String()
 		report.resolveIDs(subject)
 	}

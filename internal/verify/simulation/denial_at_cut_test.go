@@ -51,6 +51,31 @@ func TestRowIsAcceptedInACutThatDropsTheDenialReply(t *testing.T) {
 	}
 }
 
+func TestForwardedRowHasOneEnvelopeAfterTheIsolationOfItsReceiver(t *testing.T) {
+	for id := range ids.Site(2) {
+		for cutDelay := time.Duration(0); cutDelay < 60*time.Millisecond; cutDelay += 7500 * time.Microsecond {
+			t.Run(fmt.Sprint("site ", id, ", cut after ", cutDelay), func(t *testing.T) {
+				runScript(t, func(t *testing.T, w scriptedWorld) {
+					survivor, isolated, row := w.sites[id], w.sites[id.GetPeer()], w.newBulkRow()
+					w.startCreate(survivor, row, isolated.id)
+					w.advanceTime(cutDelay)
+					cutLink(isolated, time.Hour)
+					isolated.witnessCutEndTime = w.now + time.Hour
+					local := w.workload.newCreateWithoutFiles()
+					local.request.IdempotencyKey = "local key"
+					require.NotNil(t, w.awaitResult(w.workload.sendWrite(isolated, local)).Receipt)
+					w.advanceTime(2 * operationTimeout)
+					require.NotNil(t, w.awaitResult(w.startCreate(survivor, row, isolated.id)).Receipt)
+					cutLink(isolated, 0)
+					isolated.witnessCutEndTime = 0
+					w.awaitConvergence()
+					w.requireOneEnvelope(t, row, isolated.id)
+				})
+			})
+		}
+	}
+}
+
 func TestKeyThatBothSitesHaveDeniedIsCreatedOnceTheyMeet(t *testing.T) {
 	runScript(t, func(t *testing.T, w scriptedWorld) {
 		row := w.newBulkRow()
