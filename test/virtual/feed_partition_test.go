@@ -36,8 +36,8 @@ func (c *feedConsumer) hasEvent(envelopeID string) bool {
 	return slices.ContainsFunc(c.events, func(event client.Event) bool { return event.EnvelopeID == envelopeID })
 }
 
-func (c *feedConsumer) listEvents(stepType client.StepType) []client.Event {
-	return slices.DeleteFunc(slices.Clone(c.events), func(event client.Event) bool { return event.Type != stepType })
+func (c *feedConsumer) listDuplicateEvents() []client.Event {
+	return slices.DeleteFunc(slices.Clone(c.events), func(event client.Event) bool { return event.Type != client.StepDuplicate })
 }
 
 // requireCompleteFeed reads to the end at both sites, and compares each envelope's steps with those of a new chain.
@@ -85,8 +85,8 @@ func checkDuplicateReport(t *testing.T, finalSites ...string) {
 		}
 		require.True(t, slices.ContainsFunc(consumer.events, func(event client.Event) bool { return slices.Contains(envelopeIDs, event.DuplicateOf) }),
 			"no event has duplicate_of")
-		require.Len(t, consumer.listEvents(client.StepDuplicate), 1)
-		report, previous := consumer.listEvents(client.StepDuplicate)[0], consumer.events[len(consumer.events)-2]
+		require.Len(t, consumer.listDuplicateEvents(), 1)
+		report, previous := consumer.listDuplicateEvents()[0], consumer.events[len(consumer.events)-2]
 		require.Equal(t, []any{previous.Version, previous.Status, previous.PendingPartyIDs}, []any{report.Version, report.Status, report.PendingPartyIDs})
 	}, useOneShard)
 }
@@ -130,7 +130,7 @@ func TestCursorDeliversEachStepOnceAfterItPassedUndecidedOnes(t *testing.T) {
 						s.ViewEnvelope("b", id)
 					}
 					consumer.requireCompleteFeed(t)
-					require.Empty(t, consumer.listEvents(client.StepDuplicate))
+					require.Empty(t, consumer.listDuplicateEvents())
 				}, useOneShard)
 			})
 		}
@@ -158,6 +158,6 @@ func TestCursorSkipsOnlyTheRecoveredStepsThatItHasDelivered(t *testing.T) {
 		time.Sleep(unaidedRecoveryTimeout)
 		require.Equal(t, 5, s.WaitForSuccess("a", s.NewRead(id)).Result.Version)
 		consumer.requireCompleteFeed(t)
-		require.Len(t, consumer.listEvents(client.StepDuplicate), 1)
+		require.Len(t, consumer.listDuplicateEvents(), 1)
 	}, useOneShard)
 }
