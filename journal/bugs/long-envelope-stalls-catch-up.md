@@ -12,8 +12,8 @@ A purge, a takeover's removal of steps and a declaration had the same mistake, a
 Loading a history that no cache had, as after a restart, also read every step. From cluster version 6, an action over 8 KiB or after version 16 has an *outline*: a small row with what a compact history keeps of it.
 A load reads 256 KiB of steps, the outlines and the last step. A seeding and the backfill derive the outlines, and a load reads the steps wherever one is missing or does not fit the hash chain.
 
-**Test.** `TestLongEnvelopeIsLoadedWithoutItsSteps`, `TestOutlinesOfDeletedStepsAreIgnored`, `TestStatusOfAnOwedEnvelopeIsReadWithoutItsHistory`, `TestPageOfOwedRecordsReadsABoundedSizeOfSteps`, `TestPurgeOfACompactHistoryReadsNoStep`. With the tester's script the sites are in sync after 8.4 s, and the other tenant's longest request takes 0.04 s.
+**Test.** `TestLongEnvelopeIsLoadedWithoutItsSteps`, `TestOutlinesOfDeletedStepsAreIgnored`, `TestBackfillReadsALongEnvelopeInPages`, `TestStatusOfAnOwedEnvelopeIsReadWithoutItsHistory`, `TestPageOfOwedRecordsReadsABoundedSizeOfSteps`, `TestPurgeOfACompactHistoryReadsNoStep`. With the tester's script the sites are in sync after 8.4 s, and the other tenant's longest request takes 0.04 s.
 
 **Cost.** A file whose base lies behind the first 256 KiB of its envelope's steps crosses whole in a catch-up. An outline takes about 200 bytes.
 
-**What remains.** The event loop still reads one whole history for a merge, a conflict or the removal of its last steps in a takeover, and once in the backfill after the upgrade.
+**What remains.** The event loop still reads one whole history for a merge, a conflict or the removal of its last steps in a takeover. So does the backfill of an upgrade from release 0.2, once.

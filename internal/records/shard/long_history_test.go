@@ -207,3 +207,29 @@ func TestOutlinesOfDeletedStepsAreIgnored(t *testing.T) {
 	require.NoError(t, p.db.DeleteRange(makeStepKey(key, 20), makeStepKey(key, 31), nil))
 	requireCheapLoad(t, p, key, math.MaxInt)
 }
+
+func TestBackfillReadsALongEnvelopeInPages(t *testing.T) {
+	for _, keptVersion := range []uint32{100, 5} {
+		p, key := newKeyedMachine(t, newSealKey("key")), getLongEnvelopeKey(0)
+		p.machine.header.ClusterVersion = uint32(clusterversion.ExtendedRules)
+		applyLargeSteps(p, 0, 100)
+		for p.machine.needsBackfill() {
+			p.applyCommand(&Command{AdvancesBackfill: true})
+		}
+		p.applyCommand(&Command{ClusterVersion: uint32(clusterversion.CorrectedRules)})
+		counter := &rowCounter{rowReader: p}
+		p.machine.storage = counter
+		for commandCount := 0; p.machine.needsBackfill(); commandCount++ {
+			counter.rowCount = 0
+			p.applyCommand(&Command{AdvancesBackfill: true})
+			require.Less(t, counter.rowCount, 120, "the last command reads the outlines, and few steps")
+			if commandCount == 10 { // The steps at the cursor may be removed.
+				p.batch = p.db.NewBatch()
+				p.machine.batch = p
+				p.machine.removeSteps(p.machine.histories.getCompactHistory(key), keptVersion)
+				require.NoError(t, p.batch.Commit(nil))
+			}
+		}
+		require.Equal(t, readHistory(p, key).getRecordBytes(), p.machine.readUsage(key.GetTenant(), 1).RecordBytes)
+	}
+}

@@ -5,6 +5,7 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"time"
 
@@ -27,7 +28,7 @@ func (m *machine) isBackfilled(key ids.EnvelopeKey) bool {
 
 // isRecordCounted reports whether tenantTotals.recordBytes includes the envelope.
 func (m *machine) isRecordCounted(key ids.EnvelopeKey) bool {
-	return m.header.IsBackfillComplete && bytes.Compare(m.buffers.makeStepKey(key, 1), m.header.BackfillCursor) < 0
+	return m.header.IsBackfillComplete && bytes.Compare(m.buffers.makeStepKey(key, math.MaxUint32), m.header.BackfillCursor) <= 0
 }
 
 // needsBackfill covers the passes of the shard's cluster version.
@@ -45,20 +46,35 @@ func (m *machine) advanceBackfill() {
 	}
 }
 
-// backfillRecordBytes counts the next envelopes, and moves the cursor past their rows.
+// backfillRecordBytes counts the next envelopes. The cursor stays inside a long one until that has its outlines.
 func (m *machine) backfillRecordBytes() {
 	for rowCount, size := 0, 0; rowCount < maxBackfillRows && size < maxBackfillSize; {
-		key, isFound := FindNextEnvelope(m.storage, bytes.TrimPrefix(m.header.BackfillCursor, []byte{prefixStep}))
+		key, version, isFound := m.findBackfillPosition()
 		if !isFound {
 			_, m.header.BackfillCursor = getPrefixRange(prefixStep)
+			return
+		}
+		if nextVersion := m.backfillOutlines(key, version); nextVersion != 0 {
+			m.header.BackfillCursor = makeStepKey(key, nextVersion)
 			return
 		}
 		source := readCompactHistory(m.storage, key)
 		m.header.BackfillCursor = makeStepKey(key, math.MaxUint32)
 		m.changeRecordBytes(key, source.getRecordBytes())
-		m.backfillOutlines(source)
 		rowCount, size = rowCount+len(source.steps), size+source.encodedSize
 	}
+}
+
+// findBackfillPosition returns the first envelope that is not counted, and its first version that may lack an outline.
+func (m *machine) findBackfillPosition() (key ids.EnvelopeKey, version uint32, isFound bool) {
+	cursor := bytes.TrimPrefix(m.header.BackfillCursor, []byte{prefixStep})
+	if len(cursor) > 0 {
+		if version = binary.BigEndian.Uint32(cursor[ids.EnvelopeKeyLength:]); version != math.MaxUint32 {
+			return ids.EnvelopeKey(cursor), version, true
+		}
+	}
+	key, isFound = FindNextEnvelope(m.storage, cursor)
+	return key, 1, isFound
 }
 
 // backfillSteps adds the next steps, which may be from before cluster version 5.

@@ -53,13 +53,22 @@ func (m *machine) deleteOutlines(target *history, version uint32) {
 	}
 }
 
-// backfillOutlines takes an envelope whose steps may be from before cluster version 6.
-func (m *machine) backfillOutlines(source *history) {
-	if source.encodedSize > maxSizeBeforeOutlines {
-		for encoded := range scanStepRows(m.storage, source.key) {
-			m.writeOutline(source.key, mustDecode[StoredStep](encoded), len(encoded))
-		}
+// backfillOutlines reads one page of steps from version on. It returns the version after that page, or 0 without a
+// write if there is no further step, or the envelope is too small to need outlines.
+func (m *machine) backfillOutlines(key ids.EnvelopeKey, version uint32) (nextVersion uint32) {
+	var page [][]byte
+	size := 0
+	m.storage.Scan(makeStepKey(key, version), makeStepKey(key, math.MaxUint32), func(_, value []byte) bool {
+		page, size = append(page, bytes.Clone(value)), size+len(value)
+		return size <= maxSizeBeforeOutlines
+	})
+	if size <= maxSizeBeforeOutlines && version == 1 || len(page) == 0 {
+		return 0
 	}
+	for _, encoded := range page {
+		m.writeOutline(key, mustDecode[StoredStep](encoded), len(encoded))
+	}
+	return version + uint32(len(page))
 }
 
 // compactLoader builds a compact history from version 1. It stops at the first row that does not fit.
