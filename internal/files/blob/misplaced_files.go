@@ -116,7 +116,10 @@ func (c *Coverage) readMisplacedCopies(ctx context.Context, channel transport.Ch
 		hasFound := slices.ContainsFunc(attempts, func(attempt *chunkRead) bool { return attempt.answer.isHeld() })
 		for index, attempt := range attempts {
 			if err == nil && attempt.answer.isHeld() {
-				*misses[index] = *attempt
+				// The owner of a read ahead may be looking at its address.
+				read := misses[index]
+				read.answer, read.prefix, read.archiveHint = attempt.answer, knownPrefix{}, nil
+				read.setShared(attempt.getShared())
 			} else if err != nil || hasFound {
 				// A reply that is full leaves out the later reads.
 				misses[index].answer = answerUnknown
