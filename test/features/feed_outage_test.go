@@ -76,6 +76,26 @@ func TestFeedDoesNotEndBeforeAcknowledgedSteps(t *testing.T) {
 	require.Equal(t, id, page.Events[1].EnvelopeID)
 }
 
+// An undecided purge hides the earlier events of its envelope, and those behind them.
+func TestFeedDoesNotEndBeforeAcknowledgedStepsThatItHides(t *testing.T) {
+	f := startSingleShardFixture(t)
+	purgedID := createEnvelope(t, f.a, newRequest(1), newSign("p1"))
+	f.blockMirror(t)
+	requireCode(t, client.CodeUnavailable, f.newSingleAttemptClient(t, "b", nil).PurgeEnvelope(t.Context(), purgedID))
+	f.ApplyFaults("kill witness", "cut a b")
+	f.WaitUntil("the feed delivers an envelope from after the Detach", func() error {
+		createEnvelope(t, f.a, newRequest(1))
+		_, err := f.newSingleAttemptClient(t, "a", nil).ReadEvents(t.Context(), client.EventQuery{})
+		return err
+	})
+	page, err := f.a.ReadEvents(t.Context(), client.EventQuery{})
+	require.NoError(t, err)
+	require.False(t, slices.ContainsFunc(page.Events, func(event client.Event) bool { return event.EnvelopeID == purgedID }))
+	require.True(t, page.HasMore)
+	_, err = f.newSingleAttemptClient(t, "a", nil).ReadEvents(t.Context(), client.EventQuery{Cursor: page.Cursor})
+	requireCode(t, client.CodeUnavailable, err)
+}
+
 func TestFeedDoesNotEndBeforeTwoSiteSteps(t *testing.T) {
 	t.Parallel()
 	// Each function returns an envelope whose signature has a receipt.

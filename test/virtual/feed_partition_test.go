@@ -161,3 +161,23 @@ func TestCursorSkipsOnlyTheRecoveredStepsThatItHasDelivered(t *testing.T) {
 		require.Len(t, consumer.listDuplicateEvents(), 1)
 	}, useOneShard)
 }
+
+func TestSiteDeliversMirroredCreatesBehindAnUndecidedStepInAOneWayCut(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		sharedID, consumer := s.CreateEnvelope("a"), &feedConsumer{scenario: s}
+		s.InjectFaults("kill witness", "cut a b --one-way")
+		view := startAttempt(s, "a", s.NewAction(sharedID, client.StepView))
+		time.Sleep(50 * time.Millisecond)
+		create := s.NewCreate(history.NewFile(scenario.SmallFileSize))
+		firstAttempt := startAttempt(s, "b", create)
+		<-view
+		<-firstAttempt
+		id := s.WaitForSuccess("a", create).EnvelopeID
+		require.Equal(t, s.WaitForSuccess("b", create).EnvelopeID, id, "site a has not mirrored the create")
+		err := consumer.readToEnd(t, "a")
+		require.True(t, consumer.hasEvent(id), "the feed lacks the acknowledged create: %v", err)
+		s.InjectFaults("heal", "start witness")
+		s.WaitUntilHealthy()
+		consumer.requireCompleteFeed(t)
+	}, useOneShard)
+}

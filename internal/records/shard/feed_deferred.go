@@ -38,6 +38,21 @@ func (p *feedPager) scanDeferredRange(site ids.Site) (events []*FeedEvent) {
 	return events
 }
 
+// addIndependentPeerEvents follows a merge that has stopped. It takes the next rows of the peer's log, which a one-way cut
+// still delivers, up to the first whose envelope has an undelivered step. It returns the others.
+func (p *feedPager) addIndependentPeerEvents(remaining []*FeedEvent) []*FeedEvent {
+	for ; p.protocol.IsDetached && len(remaining) > 0 && !p.endIfFull(); remaining = remaining[1:] {
+		event := remaining[0]
+		source, version := p.reader.getCompactHistory(joinEnvelopeKey(p.tenant, event.Row.EnvelopeSuffix)), event.Row.Version
+		if source.isPurgeOrdered() || source.getVersion() < version ||
+			version > 1 && p.findPassedEvent(source.steps[version-2:version-1]) == nil || p.prepareEvent(event) != nil {
+			break
+		}
+		p.takeNextEvent(event)
+	}
+	return remaining
+}
+
 // addIndependentEvents follows a merge that has stopped. remaining holds its next rows of this site's log.
 func (p *feedPager) addIndependentEvents(remaining []*FeedEvent) {
 	site, detachPosition := p.machine.options.Site, p.protocol.DetachPosition

@@ -90,7 +90,9 @@ func (p *feedPager) newDuplicateReport(event *FeedEvent) *FeedEvent {
 	if report != nil {
 		report.Row.PartyNumber = 0
 		report.IsDuplicateReport, report.DuplicateOf = true, other.key.GetID().String()
-		report.resolveIDs(subject)
+		if subject.purge == nil {
+			report.resolveIDs(subject)
+		}
 	}
 	return report
 }

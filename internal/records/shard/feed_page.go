@@ -40,6 +40,8 @@ func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *
 			site = ids.SiteB
 		}
 		if tentative = p.prepareEvent(logs[site][0]); tentative != nil {
+			peer := f.machine.getPeerSite()
+			logs[peer] = p.addIndependentPeerEvents(logs[peer])
 			p.addIndependentEvents(logs[f.machine.options.Site])
 			p.page.IsBlocked = p.hidesFinalSteps(logs)
 			break
@@ -48,10 +50,7 @@ func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *
 			p.page.IsBlocked = p.hidesFinalSteps(logs)
 			break
 		}
-		if deferred := p.getDeferredRange(site); deferred.containsPosition(logs[site][0].Position) {
-			p.ranges = p.ranges.trimRange(deferred, logs[site][0].Position+1)
-		}
-		p.takeEvent(logs[site][0])
+		p.takeNextEvent(logs[site][0])
 		logs[site] = logs[site][1:]
 	}
 	if p.ranges != p.reportedRanges {
@@ -117,6 +116,14 @@ func (p *feedPager) prepareEvent(event *FeedEvent) (tentative *writtenStep) {
 		event.DuplicateOf = duplicate.key.GetID().String()
 	}
 	return nil
+}
+
+// takeNextEvent is takeEvent for the first undelivered row of its log.
+func (p *feedPager) takeNextEvent(event *FeedEvent) {
+	if deferred := p.getDeferredRange(ids.Site(event.Site)); deferred.containsPosition(event.Position) {
+		p.ranges = p.ranges.trimRange(deferred, event.Position+1)
+	}
+	p.takeEvent(event)
 }
 
 // takeEvent moves the cursor over a prepared event.

@@ -50,10 +50,10 @@ func (c *feedConsumer) requestPage(mode shard.FeedMode) {
 		page := reply.GetFeedPage()
 		c.ranges = cmp.Or(page.GetRanges(), c.ranges)
 		for _, delivered := range page.GetEvents() {
-			c.ranges = cmp.Or(delivered.Ranges, c.ranges)
 			if delivered.Row != nil {
 				c.consumeEvent(delivered)
 			}
+			c.ranges = cmp.Or(delivered.Ranges, c.ranges)
 		}
 		switch {
 		case page == nil:
@@ -97,7 +97,11 @@ func (c *feedConsumer) consumeEvent(delivered *shard.FeedEvent) {
 	if c.isDelivered[position] {
 		c.failCheck("feed order", "version %d of %v arrives twice", version, keyDescription(key))
 	}
-	if position.position < c.cursor[position.site] {
+	if position.position <= c.cursor[position.site] {
+		deferred := c.ranges.FindRange(shard.FeedRangeKind_FEED_RANGE_KIND_DEFERRED, position.site)
+		if position.position < deferred.GetFirstPosition() || position.position > deferred.GetLastPosition() {
+			c.failCheck("feed order", "version %d of %v arrives behind the cursor, outside its deferred range", version, keyDescription(key))
+		}
 		c.coverage["deferred event"]++
 	}
 	if version > 1 && c.isMissing(c.oracle.chainsByPosition[position][version-2]) {

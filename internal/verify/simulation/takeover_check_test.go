@@ -69,8 +69,8 @@ func TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes(t *testing.T) {
 }
 
 // repeatCreateOfPausedSite pauses home at pauseDelay after its verdict, and returns the envelope of the repeat at away once
-// the sites have converged. isAccepted is false if home had its grant before the pause.
-func (w scriptedWorld) repeatCreateOfPausedSite(pauseDelay, cutDuration time.Duration) (key ids.EnvelopeKey, isAccepted bool) {
+// the sites have converged. If home had its grant before the pause, the repeat must wait for that.
+func (w scriptedWorld) repeatCreateOfPausedSite(t *testing.T, pauseDelay, cutDuration time.Duration) ids.EnvelopeKey {
 	create := w.workload.newCreateWithoutFiles()
 	create.request.IdempotencyKey = "key"
 	w.workload.sendWrite(w.home, create)
@@ -81,26 +81,24 @@ func (w scriptedWorld) repeatCreateOfPausedSite(pauseDelay, cutDuration time.Dur
 	w.advanceTime(pauseDelay)
 	w.home.pauseSiteFor(2500 * time.Millisecond)
 	receipt := w.awaitResult(w.startCreate(w.away, create, w.home.id)).Receipt
+	require.Equal(t, w.away.getView().header.Protocol.IsSkipping, receipt != nil, "exactly a takeover must free the key")
+	require.True(t, receipt != nil || pauseDelay > witnessDelay, "a pause before the request for the grant must lead to a takeover")
 	w.advanceTime(cutDuration)
 	cutLink(w.home, 0)
 	w.awaitConvergence()
 	if receipt == nil {
-		return key, false
+		receipt = w.awaitResult(w.startCreate(w.away, create, w.home.id)).Receipt
+		require.NotNil(t, receipt)
 	}
-	return receipt.GetEnvelopeKey(create.key), true
+	return receipt.GetEnvelopeKey(create.key)
 }
 
 func TestCreateAtASitePausedAsItDetachesMakesOneEnvelope(t *testing.T) {
-	acceptedCount := 0
 	for pauseDelay := time.Duration(0); pauseDelay <= 4*witnessDelay; pauseDelay += witnessDelay / 2 {
 		for _, cutDuration := range []time.Duration{0, 2 * operationTimeout} {
 			t.Run(fmt.Sprint("pause after ", pauseDelay, ", cut for ", cutDuration), func(t *testing.T) {
 				runScript(t, func(t *testing.T, w scriptedWorld) {
-					key, isAccepted := w.repeatCreateOfPausedSite(pauseDelay, cutDuration)
-					if !isAccepted {
-						return
-					}
-					acceptedCount++
+					key := w.repeatCreateOfPausedSite(t, pauseDelay, cutDuration)
 					for _, s := range w.sites {
 						require.NotEmpty(t, s.getView().readEnvelope(key).steps)
 						_, hasDuplicate := s.getView().findDuplicate(key)
@@ -110,7 +108,6 @@ func TestCreateAtASitePausedAsItDetachesMakesOneEnvelope(t *testing.T) {
 			})
 		}
 	}
-	require.Positive(t, acceptedCount)
 }
 
 func TestCreateAtAPausedSiteMakesOneEnvelopeAfterTheWitnessLostItsDisk(t *testing.T) {
