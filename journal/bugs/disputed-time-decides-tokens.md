@@ -15,3 +15,13 @@ A site that has started in isolation has no other time, and uses its own.
 **What failed.** The first version gave 503 for an expired token just after a suspension, while the site's other clocks were still behind. A measured suspension now explains those.
 
 **Cost.** During a dispute, short-lived tokens and new links get 503.
+
+## JP5: one wrong clock refused every new link
+
+**Found by** an independent tester of this fix, a model. While site b was lost, a witness that was 1 h behind made every new link answer 503, although site a had a confirmed time. So did the leftover mark of a start
+in isolation, with no wrong clock. With a witness that was 400 days ahead and a restart of site a, the status answered 503 too.
+
+**Cause.** The fix used the bounds for expiries, which one location can widen against a confirmed time.
+
+**Fix.** Only an unconfirmed time is disputed for tokens and links, and an operator can read the status and the metrics during a dispute. `TestOneLocationDisputesNoDeadlineOfAConfirmedTime` and
+`TestTokenWhoseExpiryIsDisputedGetsNoFinalAnswer` fail without that. In the last case tenants still get 503 until a clock is set, because a site that is 400 days behind has the same readings.

@@ -45,7 +45,7 @@ The witness stops hearing a lost site within 0.7 s, so its failover takes no lon
 **Tests.** In `TestLossyLinkToASiteThatTheWitnessHearsRarelyGivesAVerdict`, a minute with a loss of 40% gives a verdict in 10 of 40 seeds, and in 35 without the fix. The other tests of `jitter_test.go` bound the delays. All run the detectors in a simulation; no real link was tried.
 
 **What failed.** Three replies with equal round trips first ended the jitter. The replies that the end of one stall releases are equal too.
-The next version ignored prompt replies, so that it also covered a site whose cores stall again and again (K38). That looks exactly like a link that flaps, and `TestFlappingLink` then had 209 requests refused in a cut.
+The next version ignored prompt replies, so that it also covered a site whose cores stall again and again (K38). That looks exactly like a link that flaps, and `TestFlappingLink` then had 209 requests refused in a cut. An independent tester, a model, found the same (JP1).
 A fixed silence of 20 s gave no verdict in 8 of 8 seeds at a loss of 45%, but refused creates for that long in a cut.
 
 **Cost.** If a link with persistent jitter is cut, the verdict takes up to 6.6 s instead of 4.3 s in the simulation, with the retransmissions in flight.

@@ -83,6 +83,9 @@ The first now waits until site a has noticed the loss of the witness. Its former
 - a default read of a terminal envelope, and a rejection that needed no probe;
 - a download through a link, and any other read whose token expires within 8 days.
 
+While the other site is gone, that round trip goes to the witness, however slow it is, up to 2 s (JP6, found by an independent tester, a model). With 150 ms each way, the median action took 346 ms instead of 10.
+Skipping a slow witness would let a resumed site that must first reconnect backdate its steps, so that was not done. Reads that do not wait start at most 10 rounds per second, because theirs had filled a witness's link of 1 Mbit/s.
+
 Those requests wait for 250 ms more until a lost site is found gone, and for the verdict when their site becomes isolated. The CPU time was not measured.
 
 **What failed.** The first version made every read wait. A download then took 31 ms instead of about 1, session reads lost their purpose, and a flood got its 429 only after the round.

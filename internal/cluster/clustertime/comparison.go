@@ -72,22 +72,25 @@ func (c *Clock) JudgeDeadline(deadline time.Time) (hasPassed, isDisputed bool) {
 
 // GetDisputedSpan returns the time between the earliest and the latest report that no two locations have outvoted.
 func (c *Clock) GetDisputedSpan() time.Duration {
-	latest := cmp.Or(c.latest.Load(), &estimate{})
-	return latest.getContestedLag() + latest.dispute.lead
+	contested := cmp.Or(c.latest.Load(), &estimate{}).getContestedRange()
+	return contested.lag + contested.lead
 }
 
 // GetEarliestReportedTime is GuessTime, unless another location has shown an earlier time and no second one confirms it.
 func (c *Clock) GetEarliestReportedTime() time.Time {
-	return c.GuessTime().Add(-cmp.Or(c.latest.Load(), &estimate{}).getContestedLag())
+	return c.GuessTime().Add(-cmp.Or(c.latest.Load(), &estimate{}).getContestedRange().lag)
 }
 
-// getContestedLag is 0 at a site that has started in isolation, whose lag only says that no location has confirmed its time.
-// It is also 0 after a measured suspension, which explains the earlier clocks.
-func (e *estimate) getContestedLag() time.Duration {
-	if e.dispute.lag >= e.agreed || e.isAfterSuspension {
-		return 0
+// getContestedRange returns the part of the dispute that applies to tokens and links. One location cannot contest a time that
+// two have confirmed, or that a measured suspension explains. The lag of a site that has started in isolation is no report.
+func (e *estimate) getContestedRange() dispute {
+	switch {
+	case e.isConfirmed || e.isAfterSuspension:
+		return dispute{}
+	case e.dispute.lag >= e.agreed:
+		return dispute{lead: e.dispute.lead}
 	}
-	return e.dispute.lag
+	return e.dispute
 }
 
 // takeComparison returns nil if none has been requested since the last call.

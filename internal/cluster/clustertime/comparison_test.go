@@ -30,3 +30,11 @@ func TestDeadlineInsideADisputeIsNeitherPassedNorValid(t *testing.T) {
 		require.Equal(t, [2]bool{test.hasPassed, test.isDisputed}, [2]bool{hasPassed, isDisputed}, name)
 	}
 }
+
+func TestOneLocationDisputesNoDeadlineOfAConfirmedTime(t *testing.T) {
+	now := clock.ReadClocks()
+	c := &Clock{options: Options{ReadClocks: func() clock.Reading { return now }}}
+	c.latest.Store(&estimate{start: now, agreed: now.Wall, isConfirmed: true, dispute: dispute{lag: time.Hour, lead: time.Hour}})
+	hasPassed, isDisputed := c.JudgeDeadline(c.GetEarliestReportedTime().Add(time.Minute))
+	require.False(t, hasPassed || isDisputed)
+}

@@ -23,6 +23,9 @@ type OutsideRoundOptions struct {
 // link, such as a download. It includes the longest lifetime of a link.
 const suspensionHorizon = 8 * 24 * time.Hour
 
+// unawaitedRoundInterval is the least time between the rounds of the reads that do not wait.
+const unawaitedRoundInterval = 100 * time.Millisecond
+
 // startOutsideRound follows the check of a token or link. It fails if the clocks of two locations disagree on its expiry.
 func (c *call) startOutsideRound() error {
 	options := c.OutsideRounds
@@ -32,11 +35,12 @@ func (c *call) startOutsideRound() error {
 	if err := c.checkTokenDeadline(); err != nil {
 		return err
 	}
-	// A round for which no request waits still stops a node that was restored with its memory.
-	round := options.RequestRound(nil)
 	hasPassed, isDisputed := options.JudgeDeadline(c.identity.ExpiresAt.Add(-suspensionHorizon))
 	if hasPassed || isDisputed || c.isWriteRequest() || c.overlapsOutsideRound() {
-		c.outsideRound = round
+		c.outsideRound = options.RequestRound(nil)
+	} else {
+		// A round for which no request waits still stops a node that was restored with its memory.
+		c.unawaitedRounds.Do(func() { options.RequestRound(nil) })
 	}
 	return nil
 }
@@ -85,9 +89,14 @@ func (c *call) finishOutsideRound() error {
 	}
 }
 
+func (c *call) isDiagnostic() bool {
+	return c.route.pattern == "/v1/status" || c.route.pattern == "/v1/admin/status" || c.route.pattern == "/metrics"
+}
+
 func (c *call) checkTokenDeadline() error {
 	hasPassed, isDisputed := c.OutsideRounds.JudgeDeadline(c.getTokenDeadline())
-	if !hasPassed && !isDisputed {
+	// An operator needs the diagnostics to find the wrong clock.
+	if !hasPassed && (!isDisputed || c.identity.IsOperator && !c.isWriteRequest() && c.isDiagnostic()) {
 		return nil
 	}
 	expiry := c.identity.ExpiresAt.UTC().Format(time.RFC3339)

@@ -109,6 +109,7 @@ func TestTokenWhoseExpiryIsDisputedGetsNoFinalAnswer(t *testing.T) {
 	disputedSpan.Store(int64(2 * time.Hour))
 	require.Equal(t, http.StatusServiceUnavailable, f.sendTestRequest(create).status)
 	require.Empty(t, f.store.envelopes)
+	require.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, "/v1/status", "", withToken(f.operatorToken)).status)
 	disputedSpan.Store(int64(time.Minute))
 	require.Equal(t, http.StatusCreated, f.sendTestRequest(create).status)
 }
