@@ -11,3 +11,7 @@
 **Test.** `TestFenceIsRefusedWhileTheOtherSiteLacksQuorums` fails without the fix.
 
 **Cost.** One query of the other site. To take a site out beside such a peer, an operator must stop its nodes.
+
+## JP4: a site map without a quorum
+
+An independent tester of the fix, a model, killed the nodes of the site map's group instead. That site could not consent, so the command asked only the witness, and ignored the summary that it had fetched. The summary now decides in both cases, and the test has both.

@@ -13,3 +13,8 @@
 **Test.** `TestHalfOfASiteIsNotReadyWithoutTheOtherSite` fails without the fix.
 
 **Cost.** In that state the half also gets no downloads through a load balancer.
+
+## JP8: a half that had taken over
+
+The fix caused this, and an independent tester of it, a model, found it. A site of four took over with three nodes, and then lost another. Its verdict lapsed, so both nodes failed `/readyz` although every shard served.
+A node now remembers that its site has agreed since it lost the other site. `TestHalfOfASiteThatHasTakenOverStaysReady` fails without that. A node that restarts in that state still fails `/readyz`.

@@ -11,3 +11,7 @@
 **Test.** `TestConditionalReleaseFailsIfAPlacementOutlastsIt` fails without the fix.
 
 **Cost.** None.
+
+## JP7: a tenant's hold
+
+An independent tester of the fix, a model, found the same in `tenant set --release`, in 15 of 24 trials. The command now checks its result too. `TestReleaseOfATenantHoldFailsIfAPlacementOutlastsIt` fails without that.

@@ -26,3 +26,10 @@ After another view the next signer got a needless 409. Worse, as two independent
 **Rejected on paper.** Deciding by names alone: `signed.pdf`, `shown.pdf`, `signed.pdf` and `shown.pdf`, `signed.pdf`, `shown.pdf` differ only in the types of their steps, and in the first a stale signer must get 409.
 
 **Tests.** `TestShownCopyThatIsSignedWithoutReplacesAfterAnotherViewIsCurrent` and `TestShownCopyIsNewContentWhenItIsSigned` fail without it. `TestShownCopyThatAPreconditionHasReplacedStaysReplaced` guards its limit.
+
+### JP2, JP3: what that fix got wrong
+
+An independent tester of the fix, a model, found both. The history checker had copied the first.
+
+- JP2, which the fix had caused: a signature replaced the shown copy and attached it again as evidence. The copy counted as new, so it became current again, and two signers won. A step's preconditions now end the state of a shown copy before any of its files is judged. `TestShownCopyBesideItsSuccessorStaysReplaced` fails without that.
+- JP3: `replaces` equal to `sha256` made a shown copy a document, so its signature replaced nothing. Only a precondition that changes the version now counts. `TestCheckedShownCopyIsNewContentWhenItIsSigned` fails without that.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,37 +14,57 @@ import (
 )
 
 func TestFenceIsRefusedWhileTheOtherSiteLacksQuorums(t *testing.T) {
-	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
-		s.InjectFaults("kill b4", "kill b5")
-		waitForFinding(t, s, "no_leader")
-		require.ErrorContains(t, s.GetOperator().SetSiteMode(t.Context(), "a", client.ModeFenced), "shards that lack a leader")
-		status, err := s.GetOperator().GetStatus(t.Context(), "a")
-		require.NoError(t, err)
-		require.Equal(t, client.ModeActive, status.Mode)
+	t.Parallel()
+	// Without b1 and b2 the site map has no quorum either, so site b cannot consent.
+	for _, nodes := range [][2]string{{"b4", "b5"}, {"b1", "b2"}} {
+		t.Run(nodes[0], func(t *testing.T) {
+			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+				s.InjectFaults("kill "+nodes[0], "kill "+nodes[1])
+				waitForFinding(t, s, "no_leader")
+				require.ErrorContains(t, s.GetOperator().SetSiteMode(t.Context(), "a", client.ModeFenced), "shards that lack a leader")
+				status, err := s.GetOperator().GetStatus(t.Context(), "a")
+				require.NoError(t, err)
+				require.Equal(t, client.ModeActive, status.Mode)
 
-		s.InjectFaults("start b4", "start b5")
-		s.WaitForRecovery()
-		require.NoError(t, s.GetOperator().SetSiteMode(t.Context(), "a", client.ModeFenced))
-	}, func(options *testcluster.Options) { options.NodesPerSite, options.ShardCount = 5, 16 })
+				s.InjectFaults("start b")
+				s.WaitForRecovery()
+				require.NoError(t, s.GetOperator().SetSiteMode(t.Context(), "a", client.ModeFenced))
+			}, func(options *testcluster.Options) { options.NodesPerSite, options.ShardCount = 5, 16 })
+		})
+	}
+}
+
+func waitForReadinessStatus(s *scenario.Scenario, node string, expected int) {
+	s.WaitUntil(fmt.Sprint(node, " answers /readyz with ", expected), func() error {
+		status, body, err := fetchLink(&http.Client{Transport: &http.Transport{DialContext: s.File.DialContext, DisableKeepAlives: true}}, s.GetNode(node).URL+"/readyz")
+		if err == nil && status != expected {
+			return fmt.Errorf("the answer is %d %s", status, body)
+		}
+		return err
+	})
 }
 
 func TestHalfOfASiteIsNotReadyWithoutTheOtherSite(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
-		waitForReadiness := func(expected int) {
-			s.WaitUntil(fmt.Sprint("b1 answers /readyz with ", expected), func() error {
-				status, body, err := fetchLink(&http.Client{Transport: &http.Transport{DialContext: s.File.DialContext, DisableKeepAlives: true}}, s.GetNode("b1").URL+"/readyz")
-				if err == nil && status != expected {
-					return fmt.Errorf("the answer is %d %s", status, body)
-				}
-				return err
-			})
-		}
 		s.InjectFaults("kill b3", "kill b4")
 		waitForFinding(t, s, "no_leader")
-		waitForReadiness(http.StatusOK)
+		waitForReadinessStatus(s, "b1", http.StatusOK)
 		s.InjectFaults("cut a b")
-		waitForReadiness(http.StatusServiceUnavailable)
+		waitForReadinessStatus(s, "b1", http.StatusServiceUnavailable)
 		s.InjectFaults("start b3")
-		waitForReadiness(http.StatusOK)
+		waitForReadinessStatus(s, "b1", http.StatusOK)
+	}, func(options *testcluster.Options) { options.NodesPerSite = 4 })
+}
+
+func TestHalfOfASiteThatHasTakenOverStaysReady(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		s.InjectFaults("kill b4")
+		s.WaitForStatus("b", "has replaced the replicas of b4", func(status client.SiteStatus) bool { return status.NodesUp == 3 && status.UnderReplicated == 0 })
+		s.InjectFaults("kill a")
+		s.CreateEnvelope("b1")
+		s.InjectFaults("kill b3")
+		time.Sleep(10 * time.Second)
+		s.CreateEnvelope("b1")
+		waitForReadinessStatus(s, "b1", http.StatusOK)
 	}, func(options *testcluster.Options) { options.NodesPerSite = 4 })
 }

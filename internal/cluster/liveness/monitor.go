@@ -73,16 +73,18 @@ type Monitor struct {
 	// states is replaced, never modified. It keeps former members, which are down.
 	states         atomic.Pointer[map[ids.NodeID]*nodeState]
 	isPeerSiteGone atomic.Bool
-	isVoting       atomic.Bool
+	awaitsVerdict  atomic.Bool
 	isIsolated     atomic.Bool
 	isSiteStalled  atomic.Bool
 	observer       atomic.Pointer[Observer]
 
 	isPrecheckRunning atomic.Bool
 
-	mutex       sync.Mutex
-	detector    *detector
-	subscribers syncutil.Subscribers
+	mutex    sync.Mutex
+	detector *detector
+	// hasHadVerdict means that the site has found its peer gone since this node began to vote so.
+	hasHadVerdict bool
+	subscribers   syncutil.Subscribers
 	// timer fires at scheduledTick, and has fired if that is 0.
 	timer         *time.Timer
 	scheduledTick int
@@ -160,8 +162,8 @@ func (m *Monitor) HasFailedWithin(node ids.NodeID, period time.Duration) bool {
 // peer site's nodes do not answer.
 func (m *Monitor) IsPeerSiteGone() bool { return m.isPeerSiteGone.Load() }
 
-// IsVotingPeerSiteGone reports whether this node finds that most of the peer site's nodes do not answer.
-func (m *Monitor) IsVotingPeerSiteGone() bool { return m.isVoting.Load() }
+// AwaitsVerdict reports whether this node finds that most of the peer site's nodes do not answer, and its site has not agreed since.
+func (m *Monitor) AwaitsVerdict() bool { return m.awaitsVerdict.Load() }
 
 // ReportFailure probes a node to which a call has failed or is slow. Repeated reports cost an atomic load.
 func (m *Monitor) ReportFailure(node ids.NodeID) {
@@ -335,7 +337,8 @@ func (m *Monitor) publishState() (hasChanged bool) {
 			hasChanged = true
 		}
 	}
-	m.isVoting.Store(m.detector.isVoting)
+	m.hasHadVerdict = m.detector.isVoting && (m.hasHadVerdict || m.detector.isPeerSiteGone())
+	m.awaitsVerdict.Store(m.detector.isVoting && !m.hasHadVerdict)
 	m.isSiteStalled.Store(m.detector.isSiteStalled())
 	if isIsolated := m.detector.isIsolated(); isIsolated != m.isIsolated.Swap(isIsolated) {
 		slog.Warn("isolation from most of this site changed", "is_isolated", isIsolated)

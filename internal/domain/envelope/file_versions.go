@@ -78,7 +78,7 @@ type fileVersions struct {
 	documentNames map[ids.Hash][]string
 	// isInitialName is true for the names of the envelope's first step.
 	isInitialName map[string]bool
-	// isShownCopy is true for content that only views have attached, under other names than the initial ones, and that no precondition has named.
+	// isShownCopy is true for content that only views have attached, under other names than the initial ones, and that no file has replaced by its precondition.
 	isShownCopy map[ids.Hash]bool
 	// isNameGuarded is true once a file of that name has replaced another by its precondition.
 	isNameGuarded map[string]bool
@@ -90,8 +90,13 @@ type fileVersions struct {
 func (v fileVersions) applyFiles(request *Request, stepVersion uint32) {
 	var added, reattached []*File
 	for _, file := range request.Files {
+		if file.changesVersion() {
+			v.isShownCopy[toHash(file.Replaces)] = false
+		}
+	}
+	for _, file := range request.Files {
 		_, isKnown := v.replacedBy[toHash(file.Sha256)]
-		switch isNewDocument := v.isShownCopy[toHash(file.Sha256)] && !file.hasPrecondition() && v.isDocument(request, file); {
+		switch isNewDocument := v.isShownCopy[toHash(file.Sha256)] && v.isDocument(request, file); {
 		case file.changesVersion(), file.hasPrecondition() && !v.tracksReattachedFiles:
 			v.markReplaced(toHash(file.Replaces), replacement{stepVersion, file})
 			v.isNameGuarded[file.Name] = true
@@ -139,7 +144,7 @@ func (v fileVersions) applyFiles(request *Request, stepVersion uint32) {
 
 // isDocument is false for a file of request that may be only the copy that a party was shown.
 func (v fileVersions) isDocument(request *Request, file *File) bool {
-	return request.Type != StepType_STEP_TYPE_VIEW || v.isInitialName[file.Name] || file.hasPrecondition()
+	return request.Type != StepType_STEP_TYPE_VIEW || v.isInitialName[file.Name] || file.changesVersion()
 }
 
 // recordShownCopies lets each content be a shown copy until its first use as a document.
@@ -148,9 +153,6 @@ func (v fileVersions) recordShownCopies(request *Request) {
 		hash := toHash(file.Sha256)
 		isShownCopy, isKnown := v.isShownCopy[hash]
 		v.isShownCopy[hash] = (isShownCopy || !isKnown) && !v.isDocument(request, file)
-		if file.hasPrecondition() {
-			v.isShownCopy[toHash(file.Replaces)] = false
-		}
 	}
 }
 

@@ -81,3 +81,22 @@ func TestShownCopyThatAPreconditionHasReplacedStaysReplaced(t *testing.T) {
 	request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion("lease", 3, 0)}}
 	require.ErrorContains(t, e.CheckReplacedFiles(request, NewLimits(clusterversion.CorrectedRules), e.iterateFiles), `already replaced by "lease" with sha256 0404`)
 }
+
+func TestShownCopyBesideItsSuccessorStaysReplaced(t *testing.T) {
+	for _, isCopyFirst := range []bool{false, true} {
+		e, files := newLeaseEnvelope(t, []*File{newFileVersion("shown", 3, 0)}), []*File{newFileVersion("lease", 4, 3), newFileVersion("shown", 3, 0)}
+		if isCopyFirst {
+			slices.Reverse(files)
+		}
+		e.appendStep(t, &Request{Type: typeSign, PartyId: "p1", Files: files})
+		require.NotContains(t, listCurrentFiles(t, e, clusterversion.CorrectedRules), byte(3), "isCopyFirst %v", isCopyFirst)
+	}
+}
+
+func TestCheckedShownCopyIsNewContentWhenItIsSigned(t *testing.T) {
+	for _, checkedContent := range []byte{0, 3} {
+		e := newLeaseEnvelope(t, []*File{newFileVersion("shown", 3, 0)}, []*File{newFileVersion("shown", 3, 3)})
+		e.appendStep(t, &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion("lease", 3, checkedContent)}})
+		require.Equal(t, []byte{2, 3}, listCurrentFiles(t, e, clusterversion.CorrectedRules), "the signature checks content %d", checkedContent)
+	}
+}

@@ -39,14 +39,16 @@ func (c *SiteController) fenceForOperator(ctx context.Context) error {
 	err := c.options.SiteMap.FenceSelf(ctx, sitemap.CauseOperator, func(ctx context.Context) error {
 		consentContext, cancel := context.WithTimeout(ctx, operatorConsentTimeout)
 		defer cancel()
-		switch err := c.requestFenceConsent(consentContext); {
-		case err == nil:
-			if obstacle = (<-peerSummaries).findServiceObstacle(c.options.ShardCount); obstacle != "" {
-				return errPeerNotServing
-			}
-			return nil
-		case !errors.Is(err, errNoConsent):
+		err := c.requestFenceConsent(consentContext)
+		if errors.Is(err, errSiteFenced) {
 			return err
+		}
+		// A peer whose site map lacks a quorum cannot consent, but still sends its summary.
+		if obstacle = (<-peerSummaries).findServiceObstacle(c.options.ShardCount); obstacle != "" {
+			return errPeerNotServing
+		}
+		if err == nil {
+			return nil
 		}
 		switch peer, err := witness.QueryPresence(ctx, c.options.Transport, witness.FenceClaimed); {
 		case err != nil:

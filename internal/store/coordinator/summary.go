@@ -141,8 +141,7 @@ func (a *StatusAggregator) isMostOfSiteDown() bool {
 	liveNodes := slices.DeleteFunc(slices.Clone(siteMap.GetNodes()), func(node ids.NodeID) bool {
 		return !a.options.Liveness.IsUp(node) && !a.options.Liveness.HasFailedWithin(node, minDownTime)
 	})
-	awaitsVerdict := a.options.Liveness.IsVotingPeerSiteGone() && !a.options.Liveness.IsPeerSiteGone()
-	return !siteMap.IsQuorum(liveNodes) || awaitsVerdict && 2*len(liveNodes) == len(siteMap.GetNodes())
+	return !siteMap.IsQuorum(liveNodes) || a.options.Liveness.AwaitsVerdict() && 2*len(liveNodes) == len(siteMap.GetNodes())
 }
 
 // collectStatusSummary is collectSiteSummary with the coverage of the file groups.

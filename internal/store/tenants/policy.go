@@ -39,6 +39,12 @@ func (s *Service) UpdateTenant(ctx context.Context, update custody.TenantUpdate)
 		return Tenant{}, &problem.Error{Code: problem.VersionConflict, IsPartlyApplied: true,
 			Detail: "a concurrent command has released a hold or shortened the retention that this one has set; its other changes are in force"}
 	}
+	for _, name := range update.ReleasedHolds {
+		if conflict := tenant.Policy.CheckRelease(tenant.Policy.FindHold(name), update.SeenRevision); conflict != nil {
+			conflict.IsPartlyApplied, conflict.Detail = true, conflict.Detail+"; the command's other changes are in force"
+			return Tenant{}, conflict
+		}
+	}
 	tenant.IsPolicyIncomplete = false
 	return tenant, nil
 }

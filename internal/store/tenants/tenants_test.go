@@ -143,3 +143,20 @@ func TestUpdateThatLosesToAConcurrentReleaseReportsItsOtherChanges(t *testing.T)
 	require.Equal(t, []string{"kept"}, shards[0].policies[ids.NewTenant("acme")].ListHolds())
 	require.True(t, conflict.IsPartlyApplied)
 }
+
+func TestReleaseOfATenantHoldFailsIfAPlacementOutlastsIt(t *testing.T) {
+	service, shards := newFakeService()
+	placed, err := service.UpdateTenant(t.Context(), custody.TenantUpdate{TenantName: "acme", Holds: []string{"case"}})
+	require.NoError(t, err)
+	late, failure := custody.TenantUpdate{TenantName: "acme", Holds: []string{"case"}}.ApplyTo(placed.Policy, service.options.NewPlacement(), 0)
+	require.Nil(t, failure)
+	submit := service.options.SubmitOperation
+	service.options.SubmitOperation = func(ctx context.Context, id ids.Shard, operation *shard.Operation) (*shard.Result, error) {
+		if operation.Custody != nil {
+			shards[id].policies[placed.ID] = late
+		}
+		return submit(ctx, id, operation)
+	}
+	_, err = service.UpdateTenant(t.Context(), custody.TenantUpdate{TenantName: "acme", ReleasedHolds: []string{"case"}, SeenRevision: placed.Policy.GetRevision()})
+	require.True(t, problem.HasCode(err, problem.VersionConflict), "%v", err)
+}

@@ -15,7 +15,7 @@ type fileVersions struct {
 	isReplacedUnderFirstName map[client.Hash]bool
 	// documentNames has the names under which each content was last new or restored, or attached again as an initial name, and which have had no new file since.
 	documentNames map[client.Hash]map[int]bool
-	// isDocument marks the contents that a precondition has named, or that were attached by another step than a view or under an initial name.
+	// isDocument marks the contents that a precondition has replaced or added, or that were attached by another step than a view or under an initial name.
 	isDocument map[client.Hash]bool
 	// initialNameCount is the number of files in the first step.
 	initialNameCount int
@@ -29,14 +29,14 @@ func (v *fileVersions) addStep(stepType client.StepType, hashes []client.Hash, r
 	var addedNames, reattachedNames []int
 	var successor client.Hash
 	var documents []client.Hash
-	if replaced != (client.Hash{}) {
-		documents = append(documents, replaced, hashes[0])
+	if replaced != (client.Hash{}) && replaced != hashes[0] {
+		v.isDocument[replaced], documents = true, append(documents, hashes[0])
 	}
 	for name, hash := range hashes {
 		_, isKnown := v.isCurrent[hash]
 		if stepType != client.StepView || name < v.initialNameCount {
 			documents = append(documents, hash)
-			isKnown = v.isDocument[hash] || isKnown && name == 0 && hash == replaced
+			isKnown = v.isDocument[hash]
 		}
 		switch {
 		case name == 0 && replaced != client.Hash{} && hash != replaced:
