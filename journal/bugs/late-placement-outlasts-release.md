@@ -15,3 +15,8 @@
 ## JP7: a tenant's hold
 
 An independent tester of the fix, a model, found the same in `tenant set --release`, in 15 of 24 trials. The command now checks its result too. `TestReleaseOfATenantHoldFailsIfAPlacementOutlastsIt` fails without that.
+
+**Open.** The finder's script still fails in 4 of 24 trials: the placement reads the hold before the release, and writes after the release has ended. The data is kept, and a repeat of the release ends the hold.
+`TestLatePlacementThatHasReadATenantHoldDoesNotOutlastItsRelease` is expected to fail.
+
+**Rejected on paper.** A placement that withdraws itself once it sees the release. A release ends all earlier placements of the same process, so that could end another client's acknowledged hold. The check must move into the shards, as for an envelope.

@@ -34,9 +34,9 @@ func TestFenceIsRefusedWhileTheOtherSiteLacksQuorums(t *testing.T) {
 	}
 }
 
-func waitForReadinessStatus(s *scenario.Scenario, node string, expected int) {
-	s.WaitUntil(fmt.Sprint(node, " answers /readyz with ", expected), func() error {
-		status, body, err := fetchLink(&http.Client{Transport: &http.Transport{DialContext: s.File.DialContext, DisableKeepAlives: true}}, s.GetNode(node).URL+"/readyz")
+func waitForReadinessStatus(s *scenario.Scenario, expected int) {
+	s.WaitUntil(fmt.Sprint("b1 answers /readyz with ", expected), func() error {
+		status, body, err := fetchLink(&http.Client{Transport: &http.Transport{DialContext: s.File.DialContext, DisableKeepAlives: true}}, s.GetNode("b1").URL+"/readyz")
 		if err == nil && status != expected {
 			return fmt.Errorf("the answer is %d %s", status, body)
 		}
@@ -48,11 +48,11 @@ func TestHalfOfASiteIsNotReadyWithoutTheOtherSite(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		s.InjectFaults("kill b3", "kill b4")
 		waitForFinding(t, s, "no_leader")
-		waitForReadinessStatus(s, "b1", http.StatusOK)
+		waitForReadinessStatus(s, http.StatusOK)
 		s.InjectFaults("cut a b")
-		waitForReadinessStatus(s, "b1", http.StatusServiceUnavailable)
+		waitForReadinessStatus(s, http.StatusServiceUnavailable)
 		s.InjectFaults("start b3")
-		waitForReadinessStatus(s, "b1", http.StatusOK)
+		waitForReadinessStatus(s, http.StatusOK)
 	}, func(options *testcluster.Options) { options.NodesPerSite = 4 })
 }
 
@@ -65,6 +65,6 @@ func TestHalfOfASiteThatHasTakenOverStaysReady(t *testing.T) {
 		s.InjectFaults("kill b3")
 		time.Sleep(10 * time.Second)
 		s.CreateEnvelope("b1")
-		waitForReadinessStatus(s, "b1", http.StatusOK)
+		waitForReadinessStatus(s, http.StatusOK)
 	}, func(options *testcluster.Options) { options.NodesPerSite = 4 })
 }

@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/internal/records/shard"
+	"serafin.example/store/test/knownbug"
 )
 
 type fakeShard struct {
@@ -159,4 +160,23 @@ func TestReleaseOfATenantHoldFailsIfAPlacementOutlastsIt(t *testing.T) {
 	}
 	_, err = service.UpdateTenant(t.Context(), custody.TenantUpdate{TenantName: "acme", ReleasedHolds: []string{"case"}, SeenRevision: placed.Policy.GetRevision()})
 	require.True(t, problem.HasCode(err, problem.VersionConflict), "%v", err)
+}
+
+// The release reaches every shard between the late placement's read and its write.
+func TestLatePlacementThatHasReadATenantHoldDoesNotOutlastItsRelease(t *testing.T) {
+	knownbug.ExpectFailure(t, "JP7", "the hold is active again")
+	service, shards := newFakeService()
+	update := custody.TenantUpdate{TenantName: "acme", Holds: []string{"case"}}
+	placed, err := service.UpdateTenant(t.Context(), update)
+	require.NoError(t, err)
+	released := custody.Join(placed.Policy, &custody.Policy{Restrictions: []*custody.Restriction{placed.Policy.FindHold("case").NewRelease()}})
+	submit := service.options.SubmitOperation
+	service.options.SubmitOperation = func(ctx context.Context, id ids.Shard, operation *shard.Operation) (*shard.Result, error) {
+		if operation.Custody != nil {
+			shards[id].policies[placed.ID] = custody.Join(shards[id].policies[placed.ID], released)
+		}
+		return submit(ctx, id, operation)
+	}
+	_, _ = service.UpdateTenant(t.Context(), update) // A conflict is a right answer too.
+	require.Empty(t, shards[0].policies[placed.ID].ListHolds(), "the hold is active again")
 }
