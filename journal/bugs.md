@@ -1,75 +1,145 @@
 # Bugs
 
 One row per id. A bug counts as open while any part of it is, and then has a test that is expected to fail.
-G ids are bugs of `d58896e5` that independent testers found before the work on release 0.4. HA, HB, HC, HE, HF, HL, HM, HN, HP, HQ and HR ids were found during that work, some of them in its own fixes.
+G ids are bugs of `d58896e5` that independent testers found before the work on release 0.4. HA, HB, HC, HE, HF, HL, HM, HN, HP, HQ and HR ids, and all J ids, were found during that work, some of them in its own fixes.
 Z ids are bugs of `04f48ff`. K and N ids are bugs of `05315de`, U ids those of the unreleased recovery code, and T ids gaps in the checks. CI ids were found by the test suite.
 Each other prefix stands for one [tester](independent-tests.md) or one piece of work, which the entry names. All finders are models.
 CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature and a rate. TP3 is the [cost](bugs/recover-replaces-replica-at-version-1.md) of the fix of TK2.
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
-| GH2 | open | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
-| GK2 | open | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
-| GC6 | open | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
-| GK3 | open | `TestIsolatedSiteDeliversNewEnvelopesAfterAnUndecidedStep` | [undecided-step-stops-isolated-feed](bugs/undecided-step-stops-isolated-feed.md) |
-| GE12 | open | `TestQuotaCountsRecords` | [quota-ignores-records](bugs/quota-ignores-records.md) |
-| GT1 | open | `TestStatusOfAnOwedEnvelopeIsReadWithoutItsHistory` | [long-envelope-stalls-catch-up](bugs/long-envelope-stalls-catch-up.md) |
-| GT4 | open | `TestLongNamesDoNotExceedTheHistoryCache` | [long-names-exceed-the-cache](bugs/long-names-exceed-the-cache.md) |
-| GT5 | open | `TestRecordsThatAreArchivedAtOnceAreChargedToTheMemoryBudget` | [archiving-is-bounded-by-count](bugs/archiving-is-bounded-by-count.md) |
-| GS17 | open | `TestResponseThatWaitsForItsClientIsChargedToTheMemoryBudget` | [slow-reads-are-not-charged](bugs/slow-reads-are-not-charged.md) |
-| GS4 | open | `TestTenantThatFloodsEveryClassLeavesMemoryForAnother` | [tenant-share-is-per-class](bugs/tenant-share-is-per-class.md) |
-| GT2 | open | `TestConcurrentChecksOfASmallFileShareOneRead` | [parallel-signers-repeat-file-checks](bugs/parallel-signers-repeat-file-checks.md) |
-| GT3 | open | `TestSimultaneousExpiriesArePacedLikeTheirBulkSend` | [simultaneous-expiry-is-not-paced](bugs/simultaneous-expiry-is-not-paced.md) |
-| GT6 | open | `TestIdleLongPollsCauseNoCallPerShard` | [idle-polls-call-every-shard](bugs/idle-polls-call-every-shard.md) |
 | GT8 | open | `TestOverloadOfManyNodesAdmitsNoRequestThatWaitsBeyondItsTimeout` | [overload-silences-requests](bugs/overload-silences-requests.md) |
 | GT10 | open | `TestCatchUpDoesNotStarveLiveRequests` | [catch-up-starves-signers](bugs/catch-up-starves-signers.md) |
-| GE6 | open | `TestRebuiltSiteIsReadyOnlyOnceItCanServeItsRecords` | [rebuilt-site-is-ready-without-files](bugs/rebuilt-site-is-ready-without-files.md) |
-| GT7 | open | `TestDocumentOfABulkSendCrossesTheLinkOnceInACatchUp` | [shared-document-crosses-per-node](bugs/shared-document-crosses-per-node.md) |
 | GT9 | open | `TestNodesThatShareACoreDoNotKeepReportingEachOtherAsDown` | [idle-nodes-never-become-ready](bugs/idle-nodes-never-become-ready.md) |
-| GE7 | open | `TestGracefulRestartInSyncWithADeadNodeKeepsListsComplete` | [graceful-restart-awaits-dead-voter](bugs/graceful-restart-awaits-dead-voter.md) |
 | GO13b | open | `TestUploadsContinueBesideAStalledFileChannel` | [uploads-fail-beside-stalled-file-channel](bugs/uploads-fail-beside-stalled-file-channel.md) |
 | HA2 | open | `TestIDOfAnotherTenantIsNeverReportedAsLost` | [foreign-id-reported-as-lost](bugs/foreign-id-reported-as-lost.md) |
-| HP1 | open | `TestNewShownCopyDoesNotReplaceTheSignedVersion`, `TestShownCopyDoesNotKeepAReplacedVersionCurrent`, `TestShownCopyThatIsSignedWithoutReplacesAfterAnotherViewIsCurrent` | [shown-copy-blocks-signed-version](bugs/shown-copy-blocks-signed-version.md) |
-| NI1 | open | `TestRecoveredStepIsDeliveredOnceInAChainOfCursors` | [recovered-step-is-delivered-twice](bugs/recovered-step-is-delivered-twice.md) |
-| NI2 | open | `TestReadDoesNotGoBackwardsAfterTheTakeoverOfARestoredSite` | [restored-site-takeover-goes-backwards](bugs/restored-site-takeover-goes-backwards.md) |
-| NI3 | open | `TestCreateInFlightBesideAnImportIsAcceptedByAnIsolatedSite` | [import-abandons-other-creates](bugs/import-abandons-other-creates.md) |
 | OV1 | open | `TestOverloadOfSeveralNodesKeepsTheLatency` | [minimum-window](minimum-window.md) |
 | SN1 | open | `TestNodeWithASaturatedNetworkDelaysNoRequestForASecond` | [Waits of over 1 s before the verdict on a slow node](hedges.md#not-solved) |
 | Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope`, `TestPowerCutOfALoneSiteThatWroteNothingNeedsNoOperator` | [power-cuts](power-cuts.md) |
-| Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator`, `TestPowerCutDuringAReturnDoubtsNoVoidedCreate`, `TestPowerCutBeforeATakeoverArrivesNeedsNoOperator`, `TestPowerCutDuringALongCatchUpNeedsNoOperator` | [power-cuts](power-cuts.md) |
+| Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator`, `TestPowerCutDuringAReturnDoubtsNoVoidedCreate`, `TestPowerCutBeforeATakeoverArrivesNeedsNoOperator`, `TestPowerCutDuringALongCatchUpNeedsNoOperator`, `TestEnvelopeOfAReturningSiteIsSignedAfterTheOtherSiteFailsInTheCatchUp` | [power-cuts](power-cuts.md) |
 | Z14 | open | `TestTrustedAnchorsNeedNoOperatorAfterPowerCuts`, `TestPowerCutOfTwoNodesWithoutTheWitnessBlocksNothing` | [power-cuts](power-cuts.md) |
 | Z24 | open | `TestStaleCloneDoesNotStopTheOriginal` | [stale-clone-stops-the-original](bugs/stale-clone-stops-the-original.md) |
-| K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge`, `TestBackupIsCompleteDuringEachOutage` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
-| K36b | open | `TestStepInFlightWhileTwoDisksFillAtOnceBlocksNoShard` | The rest of K36: a step in flight while another program fills two disks. [full-site](full-site.md#a-full-site-that-cannot-fence-itself) |
+| K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestBackupIsCompleteAfterOutageInterruptsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
 | SR1 | open | `TestCatchUpDoesNotStarveLiveRequests` | [version-5-on-separate-machines](version-5-on-separate-machines.md) |
-| SX1 | open | `TestFewBytesToASlowNodeAreNoCongestion`, `TestSeedingResumesAfterTheSendingLeaderFails`, `TestUploadsToASlowSiteGetNo429ForTheLink` | [slow-site-looks-like-a-full-link](bugs/slow-site-looks-like-a-full-link.md) |
 | K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bugs/late-verdict.md) |
 | K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites`, `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` | [stop-leaves-writes-ambiguous](bugs/stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bugs/snapshots-block-writes.md) |
-| U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestRestartBesideAStalledNodeOfThreeGivesNoSingleSiteAnswer`, `TestUnacknowledgedStepForksNothingAfterAPowerLoss` | [return-stalls-signing](bugs/return-stalls-signing.md), [needless-fork](bugs/needless-fork.md), [false-cold-start](bugs/false-cold-start.md), [all-clocks-stopped](bugs/all-clocks-stopped.md) |
-| HT3 | open | `TestHoldForAMergeThatAppendedNothingEndsBeforeTheBacklog` | [uncommitted-tail-is-merged](bugs/uncommitted-tail-is-merged.md) |
-| EE3 | open | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` | [refuting-voter-is-not-counted](bugs/refuting-voter-is-not-counted.md) |
-| EE4 | open | `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bugs/kept-create-behind-backlog.md) |
+| U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestColdStartOfAShardAtARunningSiteGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestUnacknowledgedStepForksNothingAfterAPowerLoss` | [return-stalls-signing](bugs/return-stalls-signing.md), [needless-fork](bugs/needless-fork.md), [false-cold-start](bugs/false-cold-start.md), [all-clocks-stopped](bugs/all-clocks-stopped.md) |
 | EE8 | open | `TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName` | [invited-name-reissued](bugs/invited-name-reissued.md) |
-| HU1 | open | `TestForwardedMergeOmitsTheCommonSteps`, `TestForwardedMergeSendsManyMissingStepsInPieces` | [merge-sends-whole-chain](bugs/merge-sends-whole-chain.md) |
 | TK1 | open | `TestChangeOfPermissionsIsNoRestore` | [chmod-looks-like-restore](bugs/chmod-looks-like-restore.md) |
-| TW3 | open | `TestRowIsAcceptedInACutThatDropsTheDenialReply` | [cut-drops-denial-reply](bugs/cut-drops-denial-reply.md) |
-| TW2 | open | `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
 | Z19 | open | `TestWaitForAFirstBootstrapNamesAReadOnlyMarker`, `TestFirstStartWithAReadOnlyConfigurationBecomesReady` | [read-only-first-start](bugs/read-only-first-start.md) |
-| K15 | open | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestSignatureVerifiesTheFilesAtBothSites`, `TestRequestBeyondItsBudgetFindsRecentDamage` | [damaged-file-answers](bugs/damaged-file-answers.md) |
-| RD1 | open | `TestSiteWithEvidenceOfItsRestoreRefusesUnknownKeys`, `TestMarkedRepeatOfAForgottenCreateWaitsForRecovery`, `TestNextEpochRepeatsNoKeyOfTheStoredEpochOrItsSuccessors`, `TestRepeatOfACreateThatARestoreErasedMakesNoSecondEnvelope` | Fixed wherever there is evidence: [forgotten-creates](forgotten-creates.md) |
-| LE2 | open | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime`, `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps`, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep`, `TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension` | [time-after-suspension](bugs/time-after-suspension.md) |
-| DR2 | open | `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers`, `TestNodeThatIsRestoredWithItsMemoryCompletesNoFreshnessRound`, `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp` | [restore-without-evidence](bugs/restore-without-evidence.md) |
-| AV3 | open | `TestCreateWhoseClientLeftDuringAPauseIsNotApplied`, `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut`, `TestResumedSiteAbandonsAppendedCreateAndAcceptsNewKeys`, `TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes`, `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites`, `TestCreateAtASitePausedAsItDetachesMakesOneEnvelope` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
-| TR2 | open | `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites`, `TestCreatesThatWereResetDuringAPauseAreNotAppliedOverHTTP2` | [close-alert-hides-request-age](bugs/close-alert-hides-request-age.md) |
-| U3 | open | `TestRecoveryOfRestoredMachinesStopsAtLateEvidence`, `TestRecoveryNeedsConfirmationUnlessACopyHasAllSteps`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss`, `TestRestoreOfAllProcessesRepeatsNoVersion`, `TestIsolatedSiteThatIsRestoredToBeforeItsCutNoticesItsLoss` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md), [stray-file-404](bugs/stray-file-404.md), [damaged-replica-merged-last](bugs/damaged-replica-merged-last.md), [restore-without-evidence](bugs/restore-without-evidence.md), [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
+| RD1 | open | `TestSiteWithEvidenceOfItsRestoreRefusesUnknownKeys`, `TestMarkedRepeatOfAForgottenCreateWaitsForRecovery`, `TestNextEpochRepeatsNoKeyOfTheStoredEpochOrItsSuccessors`, `TestRepeatOfACreateThatARestoreErasedMakesNoSecondEnvelope`, `TestMarkedRepeatWaitsForTheVotersThatHaveItsEnvelope` | Fixed wherever there is evidence: [forgotten-creates](forgotten-creates.md) |
+| LE2 | open | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime`, `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps`, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep`, `TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension`, `TestResumedSiteAppliesNoWriteOfATokenThatExpiredDuringItsSuspension`, `TestStepWaitsForAnOutsideRoundUnlessATakeoverWouldVoidIt`, `TestSiteThatIsSuspendedAsTheWitnessFailsBackdatesNoStep` | [time-after-suspension](bugs/time-after-suspension.md) |
+| DR2 | open | `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers`, `TestNodeThatIsRestoredWithItsMemoryCompletesNoFreshnessRound`, `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp`, `TestSiteThatIsRestoredWithItsMemoryCompletesNoOutsideRound`, `TestOnlyALocalReadWithALongLivedTokenPrecedesTheOutsideRound` | [restore-without-evidence](bugs/restore-without-evidence.md) |
+| AV3 | open | `TestCreateWhoseClientLeftDuringAPauseIsNotApplied`, `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut`, `TestResumedSiteAbandonsAppendedCreateAndAcceptsNewKeys`, `TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes`, `TestCreateAtASitePausedAsItDetachesMakesOneEnvelope`, `TestCreateAtAPausedSiteMakesOneEnvelopeWithoutTheWitness` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
+| U3 | open | `TestRecoveryOfRestoredMachinesStopsAtLateEvidence`, `TestRecoveryNeedsConfirmationUnlessACopyHasAllSteps`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss`, `TestRestoreOfAllProcessesRepeatsNoVersion`, `TestIsolatedSiteThatIsRestoredToBeforeItsCutNoticesItsLoss`, `TestIdleSiteThatIsRestoredToLongBeforeItsCutNoticesItsLoss` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md), [stray-file-404](bugs/stray-file-404.md), [damaged-replica-merged-last](bugs/damaged-replica-merged-last.md), [restore-without-evidence](bugs/restore-without-evidence.md), [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
 | FN1 | open | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bugs/withdrawn-create-after-site-loss.md) |
 | K43 | open | `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNodeAfterTheCut`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bugs/verify-without-keys.md), [removed-node-certificate](bugs/removed-node-certificate.md) |
-| EE5 | open | `TestLinkThatDropsMostPacketsGivesNoVerdict` | [lossy-link-gives-verdict](bugs/lossy-link-gives-verdict.md) |
-| TN3 | open | `TestCreateAtASitePausedAsItDetachesLeavesEqualEnvelopesAtBothSites`, `TestCreateAtAPausedSiteMakesOneEnvelopeAfterTheWitnessLostItsDisk` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
+| EE5 | open | `TestLossyLinkToASiteThatTheWitnessHearsRarelyGivesAVerdict`, `TestLinkThatDropsMostPacketsGivesNoVerdict` | [lossy-link-gives-verdict](bugs/lossy-link-gives-verdict.md) |
+| TN3 | open | `TestCreateAtAPausedSiteMakesOneEnvelopeAfterTheWitnessLostItsDisk` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
 | U5 | open | `TestReportNamesSlowRequestsThatNoFaultExplains`, `TestSlowRequestHasItsConnectDurationAndAnswerID`, `TestNoRequestWaitsForASecondWithoutAFault` | [shortfalls-of-unreleased-work](bugs/shortfalls-of-unreleased-work.md) |
 | CI5 | open | `TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration`, `TestDeclarationEndsUnderLoadJustAfterTheDestroyedSiteStartedEmpty` | [declaration-hang-after-empty-start](bugs/declaration-hang-after-empty-start.md) |
 | EE6 | open | `TestPowerCutWithAKeyPendingAtBothSitesNeedsNoOperator` | [reboot-after-graceful-stop](bugs/reboot-after-graceful-stop.md) |
-| CI25b | open | `TestReplicaThatLacksAnAcknowledgedTwoSiteStepStops`, `TestUnpredictedOutcomeIsConfirmedBeforeTheNextShipment`, `TestCandidateThatDetectsItsDivergenceNeverServes`, `TestFollowerWithOtherInputsLacksNoAcknowledgedTwoSiteStep` | [divergence-at-a-transfer](bugs/divergence-at-a-transfer.md#ci25b-predictions) |
+| JF1 | open | `TestWriteBeyondItsBudgetFindsRecentDamage` | [large-write-reuses-file-checks](bugs/large-write-reuses-file-checks.md) |
+| JP7 | open | `TestReleaseOfATenantHoldFailsIfAPlacementOutlastsIt`, `TestLatePlacementThatHasReadATenantHoldDoesNotOutlastItsRelease` | [late-placement-outlasts-release](bugs/late-placement-outlasts-release.md) |
+| GH2 | fixed | `TestFeedReportsADuplicateToAConsumerThatChangesSite`, `TestFeedMustReportExactlyTheDuplicates` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
+| GK2 | fixed | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
+| GC6 | fixed | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
+| GK3 | fixed | `TestIsolatedSiteDeliversNewEnvelopesAfterAnUndecidedStep`, `TestCursorDeliversEachStepOnceAfterItPassedUndecidedOnes` | [undecided-step-stops-isolated-feed](bugs/undecided-step-stops-isolated-feed.md) |
+| GE12 | fixed | `TestQuotaCountsRecords`, `TestRecordBytesCountEachStepOnceDespiteWritesDuringTheBackfill` | [quota-ignores-records](bugs/quota-ignores-records.md) |
+| GT1 | fixed | `TestStatusOfAnOwedEnvelopeIsReadWithoutItsHistory`, `TestPageOfOwedRecordsReadsABoundedSizeOfSteps`, `TestLongEnvelopeIsLoadedWithoutItsSteps` | [long-envelope-stalls-catch-up](bugs/long-envelope-stalls-catch-up.md) |
+| GT4 | fixed | `TestLongNamesDoNotExceedTheHistoryCache`, `TestCompactHistoriesOfAllShardsShareOneLimit` | [long-names-exceed-the-cache](bugs/long-names-exceed-the-cache.md) |
+| GT5 | fixed | `TestRecordsThatAreArchivedAtOnceAreChargedToTheMemoryBudget`, `TestVerificationWithoutTheRecordDoesNotAllocateIt` | [archiving-is-bounded-by-count](bugs/archiving-is-bounded-by-count.md) |
+| GS17 | fixed | `TestResponseThatWaitsForItsClientIsChargedToTheMemoryBudget`, `TestLargeListPageIsChargedAndStreamed` | [slow-reads-are-not-charged](bugs/slow-reads-are-not-charged.md) |
+| GS4 | fixed | `TestTenantThatFloodsEveryClassLeavesMemoryForAnother` | [tenant-share-is-per-class](bugs/tenant-share-is-per-class.md) |
+| GT2 | fixed | `TestConcurrentChecksOfASmallFileShareOneRead` | [parallel-signers-repeat-file-checks](bugs/parallel-signers-repeat-file-checks.md) |
+| GT3 | fixed | `TestSimultaneousExpiriesArePacedLikeTheirBulkSend` | [simultaneous-expiry-is-not-paced](bugs/simultaneous-expiry-is-not-paced.md) |
+| GT6 | fixed | `TestIdleLongPollsCauseNoCallPerShard`, `TestIdleLongPollGetsItsEventAtOnceAfterAFault` | [idle-polls-call-every-shard](bugs/idle-polls-call-every-shard.md) |
+| GE6 | fixed | `TestRebuiltSiteIsReadyOnlyOnceItCanServeItsRecords`, `TestPeerIsPreferredOnlyIfItServesMore` | [rebuilt-site-is-ready-without-files](bugs/rebuilt-site-is-ready-without-files.md) |
+| GT7 | fixed | `TestDocumentOfABulkSendCrossesTheLinkOnceInACatchUp` | [shared-document-crosses-per-node](bugs/shared-document-crosses-per-node.md) |
+| GE7 | fixed | `TestGracefulRestartInSyncWithADeadNodeKeepsListsComplete` | [graceful-restart-awaits-dead-voter](bugs/graceful-restart-awaits-dead-voter.md) |
+| HP1 | fixed | `TestNewShownCopyDoesNotReplaceTheSignedVersion`, `TestShownCopyThatIsSignedWithoutReplacesAfterAnotherViewIsCurrent`, `TestShownCopyIsNewContentWhenItIsSigned` | [shown-copy-blocks-signed-version](bugs/shown-copy-blocks-signed-version.md) |
+| NI1 | fixed | `TestRecoveredStepIsDeliveredOnceInAChainOfCursors`, `TestCursorSkipsOnlyTheRecoveredStepsThatItHasDelivered`, `TestRestoredStepIsSkippedOnlyWithProofOfItsDelivery` | [recovered-step-is-delivered-twice](bugs/recovered-step-is-delivered-twice.md) |
+| NI2 | fixed | `TestReadDoesNotGoBackwardsAfterTheTakeoverOfARestoredSite`, `TestRebootedSiteTakesOverAnUnmirroredLogOnlyAfterAConfirmation` | [restored-site-takeover-goes-backwards](bugs/restored-site-takeover-goes-backwards.md) |
+| NI3 | fixed | `TestCreateInFlightBesideAnImportIsAcceptedByAnIsolatedSite` | [import-abandons-other-creates](bugs/import-abandons-other-creates.md) |
+| K36b | fixed | `TestStepInFlightWhileTwoDisksFillAtOnceBlocksNoShard`, `TestOnlyAnAllowedFileUsesTheFirstHalfOfTheReserve` | [step-in-flight-blocks-full-site](bugs/step-in-flight-blocks-full-site.md) |
+| SX1 | fixed | `TestFewBytesToASlowNodeAreNoCongestion`, `TestSeedingResumesAfterTheSendingLeaderFails`, `TestUploadsToASlowSiteGetNo429ForTheLink` | [slow-site-looks-like-a-full-link](bugs/slow-site-looks-like-a-full-link.md) |
+| HT3 | fixed | `TestHoldForAMergeEndsBeforeTheBacklogUnlessItHasForked` | [uncommitted-tail-is-merged](bugs/uncommitted-tail-is-merged.md) |
+| EE3 | fixed | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater`, `TestOldDiskThatIsCheckedBeforeAnyComparisonIsNeverProven` | [refuting-voter-is-not-counted](bugs/refuting-voter-is-not-counted.md) |
+| EE4 | fixed | `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bugs/kept-create-behind-backlog.md) |
+| HU1 | fixed | `TestForwardedMergeOmitsTheCommonSteps`, `TestForwardedMergeSendsManyMissingStepsInPieces`, `TestEnvelopeIsPartialBetweenTwoPiecesOfAForwardedMerge` | [merge-sends-whole-chain](bugs/merge-sends-whole-chain.md) |
+| TW3 | fixed | `TestRowIsAcceptedInACutThatDropsTheDenialReply`, `TestKeyThatBothSitesHaveDeniedIsCreatedOnceTheyMeet`, `TestKeyInDoubtIsDeniedAndCreatedAtTheOtherSite` | [cut-drops-denial-reply](bugs/cut-drops-denial-reply.md) |
+| TW2 | fixed | `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
+| K15 | fixed | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestSignatureVerifiesTheFilesAtBothSites`, `TestRequestBeyondItsBudgetFindsRecentDamage`, `TestLongCheckOfARecordIsNeverSilentFor4Seconds` | [damaged-file-answers](bugs/damaged-file-answers.md) |
+| TR2 | fixed | `TestCreatesThatWereResetDuringAPauseAreNotAppliedOverHTTP2` | [close-alert-hides-request-age](bugs/close-alert-hides-request-age.md) |
+| CI25b | fixed | `TestFollowerWithOtherInputsLacksNoAcknowledgedTwoSiteStep`, `TestStateIsConfirmedBeforeEachShipment` | [divergence-at-a-transfer](bugs/divergence-at-a-transfer.md#ci25b-an-echo-before-each-shipment) |
+| JB9 | fixed | `TestPruneKeepsBundleThatIsUploadedDuringIt` | [prune-beside-first-upload](bugs/prune-beside-first-upload.md) |
+| JB6 | fixed | `TestDamagedBundlesPreventInSyncAfterADeclaration`, `TestBundlesWithAcceptedLossesAllowInSync` | [declaration-hides-damaged-bundles](bugs/declaration-hides-damaged-bundles.md) |
+| JB3 | fixed | `TestTransientFailureOfOneObjectIsNoDamageBeforeTimeout` | [throttled-object-counts-as-damaged](bugs/throttled-object-counts-as-damaged.md) |
+| JB2 | fixed | `TestReadersFollowASealKeyRotation` | [rotation-makes-repository-damaged](bugs/rotation-makes-repository-damaged.md) |
+| JB5 | fixed | `TestRunIsCompleteWithoutEnvelopeOfDestroyedSite` | [destroyed-site-blocks-complete-runs](bugs/destroyed-site-blocks-complete-runs.md) |
+| JB1 | fixed | `TestClosedConnectionsAreRetried` | [closed-connection-is-not-retried](bugs/closed-connection-is-not-retried.md) |
+| JB4 | fixed | `TestLateCheckpointWriteFindsItsSegments` | [late-checkpoint-write](bugs/late-checkpoint-write.md) |
+| JB7 | fixed | `TestVerifyFailsForEmptyRepository` | [verify-accepts-empty-repository](bugs/verify-accepts-empty-repository.md) |
+| JB8 | fixed | `TestDeclarationAcceptsNoLostFileThatAnEnvelopeStillLists` | [declaration-accepts-other-lost-files](bugs/declaration-accepts-other-lost-files.md) |
+| JK1 | fixed | `TestRestartWithAnotherEndpointNeedsAnAttach`, `TestNodesMayHaveDifferentEndpoints` | [restart-with-other-endpoint](bugs/restart-with-other-endpoint.md) |
+| JK2 | fixed | `TestFullNodeDoesNotSuspendTheTimeoutOfARestoreInAnOutage` | [full-node-suspends-restore-timeout](bugs/full-node-suspends-restore-timeout.md) |
+| JK3 | fixed | `TestFullRunCorrectsTombstoneWithTimeOfLastStep` | [purged-since-misses-old-tombstone](bugs/purged-since-misses-old-tombstone.md) |
+| JK4 | fixed | `TestExportOfSeveralEnvelopesCanBeRepeated` | [export-of-several-ids-is-not-repeatable](bugs/export-of-several-ids-is-not-repeatable.md) |
+| JC2 | fixed | `TestStalledLastWriteIsNoRestore` | [needless-fork](bugs/needless-fork.md#jc2-a-stalled-write-looked-like-a-power-loss) |
+| JH6 | fixed | `TestDeadlineInsideADisputeIsNeitherPassedNorValid`, `TestTokenWhoseExpiryIsDisputedGetsNoFinalAnswer` | [disputed-time-decides-tokens](bugs/disputed-time-decides-tokens.md) |
+| JC1 | fixed | `TestNodeWithoutAQuorumGivesNoFinalAnswerForAKeyThatItMayHaveMissed` | [missed-key-gives-401](bugs/missed-key-gives-401.md) |
+| JP1 | fixed | `TestDelayWithoutPacketLossDoesNotDelayTheVerdictOnACut`, `TestCutOfALossyLinkGivesVerdict`, `TestFlappingLink` | [lossy-link-gives-verdict](bugs/lossy-link-gives-verdict.md) |
+| JP5 | fixed | `TestOneLocationDisputesNoDeadlineOfAConfirmedTime`, `TestTokenWhoseExpiryIsDisputedGetsNoFinalAnswer` | [disputed-time-decides-tokens](bugs/disputed-time-decides-tokens.md#jp5-one-wrong-clock-refused-every-new-link) |
+| JH1 | fixed | `TestCallAfterASingleSiteReceiptReportsThatSite` | [client-forgets-single-site-receipt](bugs/client-forgets-single-site-receipt.md) |
+| JE1 | fixed | `TestUncommittedRowsOfAReturnedNodeDoNotOpenAfterABulkVoid`, `TestDecideChain` | [merge-opens-rows-after-bulk-void](bugs/merge-opens-rows-after-bulk-void.md) |
+| JH8 | fixed | `TestRefusedWritesDoNotEvictACreateWithAnUnknownOutcome` | [refusals-evict-unknown-create](bugs/refusals-evict-unknown-create.md) |
+| JM1 | fixed | `TestDuplicateIsReportedOnceToAConsumerThatAlternatesInACatchUp` | [duplicate-event-repeats](bugs/duplicate-event-repeats.md) |
+| JM2 | fixed | `TestOnlyATakeoverThatIsNotIngestedAbandonsCreates` | [ingested-takeover-abandons-creates](bugs/ingested-takeover-abandons-creates.md) |
+| JM4 | fixed | `TestForwardedRowHasOneEnvelopeAfterTheIsolationOfItsReceiver` | [forwarded-create-is-kept](bugs/forwarded-create-is-kept.md) |
+| JM3 | fixed | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-event-and-old-consumers](bugs/duplicate-event-and-old-consumers.md) |
+| JE2 | fixed | `TestSiteDeliversMirroredCreatesBehindAnUndecidedStepInAOneWayCut` | [mirrored-create-behind-undecided-step](bugs/mirrored-create-behind-undecided-step.md) |
+| JF2 | fixed | `TestWriteOnADelayedConnectionDoesNotReviveAFile` | [delayed-connection-revives-file](bugs/delayed-connection-revives-file.md) |
+| JF3 | fixed | `TestNodeRefusesWritesJustAfterALongSuspension` | [suspension-hides-late-write](bugs/suspension-hides-late-write.md) |
+| JF4 | fixed | `TestUploadKeepsItsProofThroughRepairsInACut` | [repairs-lose-proof-of-upload](bugs/repairs-lose-proof-of-upload.md) |
+| JF5 | fixed | `TestErasureIsNotReportedWhileANodeHasALateCopy` | [late-copy-outlasts-erasure](bugs/late-copy-outlasts-erasure.md) |
+| JF6 | fixed | `TestBacklogYieldsToLiveFilesOnTheNetworkOfItsSite`, `TestBacklogYieldsToStarvedWritesOnlyWhileThatMayHelp` | [backlog-saturates-returning-site](bugs/backlog-saturates-returning-site.md) |
+| JN2 | fixed | `TestFetchClientGetsEarlyHintsInsteadOfContinue` | [interim-response-breaks-fetch](bugs/interim-response-breaks-fetch.md) |
+| JN3 | fixed | `TestLongCheckWaitsForNoOtherTenant`, `TestSharedCheckOutlastsTheRequestThatBeganIt` | [large-reads-block-other-tenant](bugs/large-reads-block-other-tenant.md) |
+| JN4 | fixed | `TestFileThatSeveralStepsListIsCheckedOnce` | [repeated-file-is-checked-per-step](bugs/repeated-file-is-checked-per-step.md) |
+| JN6 | fixed | `TestSlowTransferThatAdvancesDoesNotHoldUpASecond`, `TestHealthyNodeTakesOverTheClaimOfADegradedOne` | [slow-node-holds-transfer-claim](bugs/slow-node-holds-transfer-claim.md) |
+| JL1 | fixed | `TestUpdateThatLosesToAConcurrentReleaseReportsItsOtherChanges`, `TestPartlyAppliedCommandIsNotRecordedAsRefused` | [refused-outcome-of-applied-command](bugs/refused-outcome-of-applied-command.md) |
+| JL2 | fixed | `TestRefusedRetryKeepsTheUnknownOutcomeOfASharedRecord` | [refused-outcome-of-applied-command](bugs/refused-outcome-of-applied-command.md) |
+| JL3 | fixed | `TestHalfOfASiteIsNotReadyWithoutTheOtherSite` | [half-site-is-ready-without-its-peer](bugs/half-site-is-ready-without-its-peer.md) |
+| JL4 | fixed | `TestFenceIsRefusedWhileTheOtherSiteLacksQuorums` | [fence-beside-site-without-quorums](bugs/fence-beside-site-without-quorums.md) |
+| JH2 | fixed | `TestShownCopyIsNewContentWhenItIsSigned` | [shown-copy-blocks-signed-version](bugs/shown-copy-blocks-signed-version.md) |
+| JH3 | fixed | `TestConditionalReleaseFailsIfAPlacementOutlastsIt` | [late-placement-outlasts-release](bugs/late-placement-outlasts-release.md) |
+| JH5 | fixed | `TestRepeatsOfAPurgedBulkSendDoNotDelayTheErasure` | [bulk-repeats-delay-erasure](bugs/bulk-repeats-delay-erasure.md) |
+| JU1 | fixed | `TestDeadNodeIsRemovedBesideANodeOfRelease03` | [dead-node-blocks-upgrade](bugs/dead-node-blocks-upgrade.md) |
+| JU2 | fixed | `TestConfiguredArchiveNeedsItsMarkerWhileShardsAreUnknown`, `TestMixedSiteThatIsRebuiltAttachesItsConfiguredArchive` | [mixed-site-omits-archive](bugs/mixed-site-omits-archive.md) |
+| JU3 | fixed | `TestNodeOfRelease03ConfirmsTheDiskOfAnUpgradedWitness` | [old-node-cannot-confirm-witness](bugs/old-node-cannot-confirm-witness.md) |
+| JU4 | fixed | `TestAdoptedFirstGenerationRequestsTheScrub` | [crash-at-rise-skips-scrub](bugs/crash-at-rise-skips-scrub.md) |
+| JU5 | fixed | `TestPermanentRefusalReachesAClientWithASlowBody` | [slow-repeat-misses-permanent-refusal](bugs/slow-repeat-misses-permanent-refusal.md) |
+| JU6 | fixed | `TestShownCopyIsNewContentWhenItIsSigned` | [shown-copy-blocks-signed-version](bugs/shown-copy-blocks-signed-version.md) |
+| JU7 | fixed | `TestGroupsShrinkToThreeBesideANodeWithALostRoute` | [lost-route-leaves-four-replicas](bugs/lost-route-leaves-four-replicas.md) |
+| JH7 | fixed | `TestDisputedTimeDoesNotReviveADeletedFile` | [disputed-time-is-taken-for-certain](bugs/disputed-time-is-taken-for-certain.md) |
+| JH9 | fixed | `TestPruneKeepsARecentPurgeAtADisputedTime` | [disputed-time-is-taken-for-certain](bugs/disputed-time-is-taken-for-certain.md) |
+| JH11 | fixed | `TestErasureIsNotReportedByADisputedTime` | [disputed-time-is-taken-for-certain](bugs/disputed-time-is-taken-for-certain.md) |
+| JP2 | fixed | `TestShownCopyBesideItsSuccessorStaysReplaced` | [shown-copy-blocks-signed-version](bugs/shown-copy-blocks-signed-version.md) |
+| JP3 | fixed | `TestCheckedShownCopyIsNewContentWhenItIsSigned` | [shown-copy-blocks-signed-version](bugs/shown-copy-blocks-signed-version.md) |
+| JP4 | fixed | `TestFenceIsRefusedWhileTheOtherSiteLacksQuorums` | [fence-beside-site-without-quorums](bugs/fence-beside-site-without-quorums.md) |
+| JP8 | fixed | `TestHalfOfASiteThatHasTakenOverStaysReady` | [half-site-is-ready-without-its-peer](bugs/half-site-is-ready-without-its-peer.md) |
+| JR1 | fixed | `TestAnchorThatMissedADetachmentProvesNothingAfterAWipe` | [failed-anchor-write-is-trusted](bugs/failed-anchor-write-is-trusted.md) |
+| JR2 | fixed | `TestDamagedReplicaOfANodeThatMissedTheAcknowledgementIsKept` | [damaged-replica-misses-acknowledgement](bugs/damaged-replica-misses-acknowledgement.md) |
+| JR3 | fixed | `TestDeclarationAcceptsNoLostFileThatAnEnvelopeStillLists` | [declaration-accepts-other-lost-files](bugs/declaration-accepts-other-lost-files.md) |
+| JR4 | fixed | `TestRecoveryRestoresTheModeThatPrecededAFenceForQuorums` | [recovery-ends-drain](bugs/recovery-ends-drain.md) |
+| JR5 | fixed | `TestDiskOfALostHistoryWithALaterEpochIsQuarantined` | [lost-history-has-later-epoch](bugs/lost-history-has-later-epoch.md) |
+| JR6 | fixed | `TestFirstOfTwoLiveWitnessesAllowsNoTakeoverAgainstTheGrantOfTheSecond`, `TestAnswerToALaterQueryOfAnotherWitnessRestartsTheQuery` | [two-live-witnesses](bugs/two-live-witnesses.md) |
+| JT1 | fixed | `TestMetadataOfAVoidHasTheLimitOfSharedMembers` | [bulk-void-multiplies-metadata](bugs/bulk-void-multiplies-metadata.md) |
+| JT2 | fixed | `TestForwardedCallHasALimitInBytes` | [forwarded-call-has-no-byte-limit](bugs/forwarded-call-has-no-byte-limit.md) |
+| JH4 | fixed | `TestNewQuotaAppliesAtOnceBesideASlowNode` | [obsolete-quota-beside-a-slow-meter](bugs/obsolete-quota-beside-a-slow-meter.md) |
+| JH10 | fixed | `TestOnlyARepeatIsExemptFromAFullAllowance` | [named-files-lift-the-allowance](bugs/named-files-lift-the-allowance.md) |
+| JN1 | fixed | `TestMetadataOfAVoidHasTheLimitOfSharedMembers` | [bulk-void-refuses-after-voiding](bugs/bulk-void-refuses-after-voiding.md) |
+| JN5 | fixed | `TestSlowTransfersLeaveRoomForManySigners` | [slow-transfers-refuse-signers](bugs/slow-transfers-refuse-signers.md) |
 | GO11 | fixed | `TestDecommissionKeepsTheOnlyDisksOfAnEnvelope` | [decommission-gave-up-only-disks](bugs/decommission-gave-up-only-disks.md) |
 | GO10 | fixed | `TestShardWaitsForAReplacedVoterUntilItReturns` | [replacement-ended-wait-for-disk](bugs/replacement-ended-wait-for-disk.md) |
 | GK6 | fixed | `TestOnlyAConfirmedLossGivesUpTheVotersOfAnEnvelope` | [replaced-machines-lost-envelopes](bugs/replaced-machines-lost-envelopes.md) |
@@ -336,7 +406,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | TC2 | fixed | `TestUnansweredCreateIsRepeatedWhileTakeoverIsBehindBacklog`, `TestAbandonedCreateIsRepeatedAtEitherSiteDuringCatchUp`, `TestDestroyedSiteRevivesNoAbandonedCreateThatItHasReplaced` | [repeat-waits-for-catch-up](bugs/repeat-waits-for-catch-up.md) |
 | HT5 | fixed | `TestBulkKeyAcceptsNoSecondBodyAfterATakeover`, `TestBulkSendCannotOmitAFirstRowThatBothSitesLack`, `TestIsolatedSiteCannotOmitAMissingFirstRow`, `TestBulkSendWithoutItsFirstRowWaitsAfterATakeover` | [bulk-key-without-first-row](bugs/bulk-key-without-first-row.md) |
 | TF3 | fixed | `TestRebuiltSiteDoesNotWaitForRemovedNodesThatHeldNoFiles` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md) |
-| TF1 | fixed | `TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther`, `TestAbsentStrayHolderIsRemovedOnlyAfterAConfirmation` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md), [reference-audit](reference-audit.md) |
+| TF1 | fixed | `TestConfirmedLossAtOneSiteDoesNotGiveUpTheStoppedNodesOfTheOther` | [sites-vouch-for-each-other](bugs/sites-vouch-for-each-other.md), [reference-audit](reference-audit.md) |
 | T3 | fixed | `TestEachCheckFindsItsPlantedBugs`, `TestShortStallExcusesNoLateSingleSiteAnswer`, `TestStallExcusesSingleSiteAnswersThatBeginSoonAfterIt`, `TestOutageExcusesNoSingleSiteAnswerAfterItsProvenEnd` | [two-site-repeat-after-wipe](bugs/two-site-repeat-after-wipe.md), [wide-excuses](bugs/wide-excuses.md) |
 | T4 | fixed | `TestNodeWithHungDiskStops`, `TestOneFullNodeStopsNeitherItselfNorAShard`, `TestPartitionInsideSiteStopsOnlyTheMinority`, `TestOnlyCutsAffectTrafficInsideSite`, `TestPowerOffMakesLoneSiteWaitForTheOperator`, `TestDestroySiteLosesOnlySingleSiteWrites`, `TestWorkloadReusesBulkKeys` | [faults-without-tests](bugs/faults-without-tests.md) |
 | RT1 | fixed | `TestOverloadedLinkWithPacketLossGivesNoVerdict`, `TestRepliesOnDataConnectionPreventVerdictUnlessFencedSiteWouldSendThem`, `TestSilentConnectionsAreResetOnlyWithoutOtherTraffic` | [lossy-link-gives-verdict](bugs/lossy-link-gives-verdict.md) |

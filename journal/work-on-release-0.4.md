@@ -12,6 +12,9 @@ They had two shapes:
 
 In HL1 to HL3 the fix's own test asserted the new bug, and the history checker had copied the rule. Only a tester who started from the promises saw them.
 
+The second group of fixes, for the J ids and the bugs that the first had left open, repeated that: JM1, JM2, JM4, JN1 to JN6, JP1, JP2, JP5, JP8 and the JQ ids are bugs of fixes. In JP2 the checker had again copied the rule.
+Four of the bugs that testers found in the first group needed a node of release 0.3, or the moment of the rise (JU1 to JU4).
+
 ## Tests that changed
 
 | Change | Tests |
@@ -23,16 +26,28 @@ In HL1 to HL3 the fix's own test asserted the new bug, and the history checker h
 | Its setup could collide with its measurement | `TestPopularFileIsRarelyTransferredInsideTheSite` |
 | They asserted the bug | `TestReleasedHoldsAreBounded` (deleted), `TestGroupShrinksOnlyIfADecommissionLeavesTooFewNodes`, `TestRenewedUploadCountsAgainstTheQuota`, `TestHeldShardRefusesSessionReads`, `TestUnequalArchivesCauseNoCycleOfFetchingAndEvicting` |
 | An intact object that was put back fails only `verify`; the restore must equal the source | `TestEveryDeletedSwappedOrRolledBackObjectIsDetected` |
+| They follow a changed rule: the wait for the echoed state, the outside round, or records in a quota | `TestTwoSiteStepNeedsOneStateConfirmation`, `TestRequestsWaitForFewLocalHopsInSeries`, `TestBusyEnvelopeTakesOneRoundTripPerStepDuringCatchUp`, `TestStatusAndExplanationFollowFaults`, `TestQuotaRefusesOnlyNewEnvelopes`, `TestLargeRecordsShareABudget`; the tests of predictions are deleted with them |
+| They asserted the bug, or relied on it | `TestRecordOfAnEvictedEnvelopeTakesOneRequestToTheStore`, `TestFeedDoesNotEndBeforeAcknowledgedSteps`, `TestRepairConfirmsTheCopyOfALaterUpload`, `TestClosedTerminalOrPipeLeavesNoBackupLock` |
+| The marked test of a bug was rewritten with its fix, and its entry says why | Those of GT1, GT4, GT6, GS4, GS17, GE12, HT3, K15, NI2, TW3, AV3, U4 and LE2 |
+
+Testers who had not written them reviewed these changes. They found four tests of the feed and of creates weaker, which were made strict again. What they found and still holds:
+
+- The limits on hops and messages are higher, and U4's test of three nodes runs in virtual time instead of on processes.
+- The history recorder counts an interim response as the end of a silence.
+- GT4's test calls the eviction itself, so it does not show that followers evict. GT6's limits what a further tenant adds, because each node still checks each shard every 10 s.
+- `TestCatchUpDoesNotStarveLiveRequests` may fail instead of having to, because it passes in 2 of 12 runs.
 
 ## Cost
 
 `serafin bench --rate 3000 --duration 12s` on a local cluster of 2 x 3 nodes, on an otherwise idle machine with 32 cores. Three runs of each commit alternated.
 
-| | `d58896e5` | `1299c845` |
+| | `d58896e5` | `2a2baaa2` |
 | --- | --- | --- |
-| Stage `admission` of a signature, which now has the freshness round: p50; p99 | 0.0 ms; 0.0 ms | 1.4 to 1.5 ms; 4.1 to 4.7 ms |
-| Stage `confirmation`, p50 | 34.6 to 35.1 ms | 35.1 to 35.6 ms |
-| CPU of the whole run, with the generator | 191 to 196 s | 210 to 213 s |
+| Stage `admission` of a signature, which now has the freshness round: p50; p99 | 0.0 ms; 0.0 ms | 1.4 to 1.6 ms; 4.2 to 4.6 ms |
+| Stage `confirmation`, which now awaits the echoed state: p50; p99 | 34.3 to 34.8 ms; 41.2 to 42.2 ms | 36.1 to 37.1 ms; 44.0 to 45.6 ms |
+| Server CPU per action | 2.64 to 2.77 ms | 3.25 to 3.42 ms |
+
+An earlier series at `1299c845`, with only the freshness round, had a confirmation of 35.1 to 35.6 ms at p50, and 9% more CPU than release 0.3 with the generator, against 14% now.
 
 ## Suspected
 
@@ -40,32 +55,34 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 
 ### Loss or wrong answer
 
-- A follower records a detachment in its anchor when it applies the first entry, not when it stores it. Wiped in between, it still counts as complete.
-- The anchor file is sparse, so a full configuration volume can fail the first `RecordDetachment`.
-- A damaged replica on a node that is down during `acknowledge-loss` is deleted later, without the confirmation.
-- `recreateShard` drops the former voters if any replica of the peer says "declared destroyed", also a stale one.
-- Two live witnesses, as after a change of a DNS name, can both hear both sites. HM1's fix needs a node that has talked to both.
-- `declare-destroyed` also accepts, and does not print, lost files that the declaration did not cause.
-- A node that is restored with its memory reuses placement numbers, so a hold's `PUT` can get 204 and change nothing.
-- `tenant set` can answer 409 after its policy was applied. With a full spool, a refused retry overwrites the audit outcome `unknown`.
-- A restart with another `endpoint` switches the archive's store without an attach. Below version 6, a rebuilt site can attach an abandoned location.
-- `--purged-since` does not correct the time of a tombstone of release 0.3 (GB21).
-- A node that receives a pinned, purged file after its own search keeps it until its next pass, while no erasure is shown.
-- A node without a quorum checks the token first, so one of a key that it has missed gets a final 401.
-- GF9 after several lost disks in a cut and the other site's loss, and GF10 with a suspended machine or one delayed connection.
-- `endQuorumFence` makes a drained site active.
-- `internal/cli/backup/location.go` uses `filepath.Abs`, as GC8 did.
+- The first of two live witnesses answers a cold start's read-only query with obsolete numbers, until a request reaches it. A read-only anchor volume can be neither marked nor deleted.
+- A cursor has one lost range per log, so a second loss before the first merge may repeat steps. So may a step that a site on old disks skips in a doubtful takeover.
+- A delayed `DELETE` of a shared file, or a delayed `PUT` of a lock or of `identity`, may act like JB4.
+- Run once: a site on old disks was `in_sync` beside `archive_awaited`. A rebuilt site that awaits its archive may answer that it lacks a file.
+- After `not_applied_here` the Go client records no site, so a repeat after two timed cuts may lack `strict`. Behind one load balancer, a bulk send does not repeat a `single_site` upload.
+- Audit records take a disputed time. A node that restarts while the witness is down forgets a dispute's lead, and may accept a signature after `expires_at`. An express copy lacks the deferred start of retention.
+- Run once: the upload of a new file got 200 instead of 201, beside a slow node in a site with both releases.
+- After the upgrade, a policy on a tenant's hexadecimal id was listed as not in force, although it refused a purge.
+- Below version 6, a rebuilt site can attach an abandoned location.
 
 ### Waits and limits
 
-- Run: with exactly half of a site down and the other site lost, the site passes `/readyz` and serves nothing, with no finding. Release 0.3 serves nothing either.
-- Run: after a disk of a lost history returns, one shard stayed `under_replicated` for over 60 s, in 5 of 7 runs, and in 1 of 4 on release 0.3.
-- Run once, under load: an erasure pass with an archive took 6.3 s, against 0.7 s in release 0.3.
-- `site fence` does not check the other site's shard quorums, and `site drain` ignores its shards in doubt. The re-creation and the growth of a group still ignore nodes with a lost route, as in HN1.
-- While any node is full, a restore waits without a timeout for an unrelated outage. If the second upload of GC13's fix fails in a cut, the command does not send the file again.
-- A bulk void stores its metadata on each row, without the bulk send's limit. A forwarded batch has no limit in bytes.
-- At a load average above 500 on 32 cores, with stalled disks, about a dozen process tests timed out. Two ended with needless forks, probably U4.
+- Run: a restart of one node, a silent second one and no witness leave a shard without a leader, and the other site refuses creates until `site recover`.
+- Run: with 70 ms of delay on every node of a site, a catch-up showed no progress for 35 s.
+- Run once, under load: an erasure pass with an archive took 6.3 s, against 0.7 s in release 0.3. At a load average of 600 on 32 cores, passes took up to 97 s.
+- Run: `TestFloodGets429OnlyWhileAnotherTenantsStepsAreSlow` failed once, with a download of 1.5 s, and then passed 240 times. The cause is unknown.
+- `site drain` ignores the other site's shards in doubt. The growth of a group waits for a node with a lost route.
+- `home_unreachable` ends a restore before `--retry-timeout`. A restore of a repository of version 6 through a node of release 0.3 may wait for good.
+- If the second upload of GC13's fix fails in a cut, the command does not send the file again. JU1 may remain for nodes of release 0.2.
+
+### Checked, and no bug
+
+| Suspicion | Result |
+| --- | --- |
+| A follower records a detachment in its anchor too late | A leader answers only after a quorum has applied the entry. `TestBothVotersOfAReceiptHaveRecordedTheDetachment` guards that. |
+| A stale replica's "declared destroyed" drops the former voters | Only a confirmed leader reports it. |
+| `backup init` misses a key file inside the repository behind a symbolic link | Run: the command fails, because the location is not empty. |
 
 ### Not measured
 
-The freshness round ran at 2 x 40 nodes only in virtual time. The rates of cleanup, erasure and the archive were not measured again.
+The freshness rounds ran at 2 x 40 nodes only in virtual time, and the outside round not at all. The rates of cleanup, erasure and the archive were not measured again.

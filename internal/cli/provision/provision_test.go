@@ -67,7 +67,8 @@ func TestTokensAndCertificatesWork(t *testing.T) {
 	} {
 		identity, err := auth.NewVerifier(process.TokenKeys).VerifyToken(token)
 		require.NoError(t, err)
-		expected.TokenID = identity.TokenID
+		require.True(t, identity.ExpiresAt.After(time.Now()))
+		expected.TokenID, expected.ExpiresAt = identity.TokenID, identity.ExpiresAt
 		require.Equal(t, expected, identity)
 	}
 	_, err = config.LoadProcess(filepath.Join(directory, "witness"))
