@@ -93,7 +93,7 @@ create's row, while a later header made the row look final. The disks were not k
 | Drop every create of a damaged replica whose key has another id | Rejected. It loses an acknowledged `single_site` create again |
 | Drop it only if it has no later step, both sites had logged it, and the shard has reported no loss since | Chosen first. After a reported loss the duplicate still returned, also from an intact replica that stopped before the withdrawal |
 
-The origin writes the row when it withdraws a create or a takeover voids one, the peer when its mirror discards the entry, and seeding copies it.
+The origin writes the row when it withdraws a create or a takeover voids one, the peer when its mirror discards the entry or [waits before it](bugs/withdrawn-create-after-site-loss.md), and seeding copies it.
 A merge restores a source's rows before its envelopes, since a loss can take them from both sites. The row holds the envelope key and the step's time and position. A tombstone and the feed keep as much, so a purge leaves it.
 
 The row first counted only if the key had another envelope. The model showed that a voided create was then restored at its new home while its origin answered 404.

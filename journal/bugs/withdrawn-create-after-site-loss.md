@@ -32,10 +32,23 @@ Invariant 6 is unchanged, so a long search can still report this trace.
 A model that did not write the argument has checked it. It holds whenever no confirmation that lists the withdrawal has reached the peer.
 
 It does not cover a trace that the check replayed in the model: that confirmation arrives, and the disks are lost before the peer's mirror has committed the voided create. The create is restored there too.
-The peer's leader then differs from its twin, but only in memory, and normally for the one commit that records the create as voided. It is longer if the mirror waits for a file.
+The peer's leader then differs from its twin, but only in memory, and normally for the one commit that records the create as voided. It was longer if the mirror waited for a file.
 
 | Option | Verdict on paper |
 | --- | --- |
 | Give no receipt for the winning create until the withdrawal is mirrored | It removes no duplicate. In the same schedules the peer detaches, keeps its create and acknowledges it, and the merge sees the same. |
 | Commit the withdrawn positions of a confirmation, and let the merge drop those creates | A position names no create, because a group on old disks uses it again. The merge could then delete the last copy of an acknowledged envelope. |
-| Send each withdrawn create's key and time with the confirmation, and commit those ahead of the mirror | Safe, and not built. It would shorten only the wait for a file to one commit, and leave the rest of the bug. |
+| Send each withdrawn create's key and time with the confirmation, and commit those ahead of the mirror | Built, see below. It shortens only the wait for a file to one commit, and leaves the rest of the bug. |
+
+## The mirror waits for a file: narrowed
+
+**Fix.** From cluster version 6, a confirmed group's report lists the key and time of its first 64 withdrawn creates that the peer has not passed. A peer whose mirror cannot advance commits their rows in an `Ingest` without records.
+That command also raises `DiscardPosition`, as the mirror does, which the option on paper had left out. A comparison thereby detects an origin whose old disks lack the withdrawal.
+
+**Tests.** `TestWithdrawalRecordedAheadOfTheMirrorBarsAnOlderDisk` is the expected failure's trace with that one action added. `TestInvariantsHoldWithReportedWithdrawals` searches from it, and
+`TestWithdrawalIsRecordedWhileTheMirrorWaitsForAFile` runs two real leaders. It was not run on processes.
+The model has the action only in these tests. With it in every scenario, the invariants held, but `TestDefaultWalksFindARestoredWithdrawnCreate` no longer found its mutation.
+
+**Cost.** Until the peer has passed a withdrawn create, each message between the two leaders is about 45 bytes longer for it. A waiting mirror commits one more command per batch of withdrawals.
+
+**What remains.** No report has reached the peer, the peer's leader has not committed it, or the withdrawal is behind 64 others.

@@ -150,8 +150,13 @@ func (s *State) RecordVerdict(verdict CreateVerdict, peer *Confirmation) {
 		s.PeerKeptPosition = max(s.PeerKeptPosition, peer.GetDetachPosition())
 	}
 	if verdict == CreateVoided {
-		s.DiscardPosition = max(s.DiscardPosition, peer.GetMirrorPosition())
+		s.RecordWithdrawal(peer)
 	}
+}
+
+// RecordWithdrawal takes the confirmation by which this site has recorded a create of the peer as voided.
+func (s *State) RecordWithdrawal(peer *Confirmation) {
+	s.DiscardPosition = max(s.DiscardPosition, peer.GetMirrorPosition())
 }
 
 // SkipsAllEntries reports whether the mirror keeps no step before the peer's next Detach.

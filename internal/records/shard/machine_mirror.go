@@ -20,6 +20,7 @@ func (m *machine) applyIngest(ingest *Ingest) error {
 	if ingest.PreviousPosition != protocol.MirrorPosition {
 		return nil
 	}
+	m.recordWithdrawals(ingest)
 	defer m.dropExpressCopies(protocol.MirrorPosition)
 	entry := &Entry{}
 	for _, record := range ingest.Records {

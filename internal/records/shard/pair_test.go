@@ -48,6 +48,9 @@ type instantGroup struct {
 	// While defersConfirmations is set, ConfirmState adds its callback to deferredConfirmations.
 	defersConfirmations   bool
 	deferredConfirmations []func()
+	// While defersGates is set, the mirror's calls of EnsureFiles add their callbacks to deferredGates.
+	defersGates   bool
+	deferredGates []func(error)
 }
 
 func newSitePair(t testing.TB) *sitePair { return newSitePairAtVersion(t, clusterversion.Current) }
@@ -179,7 +182,11 @@ func (g *instantGroup) PinFiles(files []ids.FileInfo, done func(error)) {
 	g.EnsureFiles(files, false, done)
 }
 
-func (g *instantGroup) EnsureFiles(_ []ids.FileInfo, _ bool, done func(error)) {
+func (g *instantGroup) EnsureFiles(_ []ids.FileInfo, isInFlight bool, done func(error)) {
+	if isInFlight && g.defersGates {
+		g.deferredGates = append(g.deferredGates, done)
+		return
+	}
 	g.postEvent(func() { done(nil) })
 }
 

@@ -42,6 +42,7 @@ const (
 	actionFlush
 	actionLosePeer
 	actionReplaceVoter
+	actionRecordWithdrawals
 	actionKindCount
 )
 
@@ -51,6 +52,7 @@ var actionDescriptions = [actionKindCount]string{
 	"ingests an entry", "accepts a confirmation", "commits a solo grant", "attaches", "transfers the peer's envelopes back", "runs a round of variant",
 	"commits its trust", "holds envelopes for the peer", "adopts the witness's numbers", "is seeded", "merges envelope", "lets the peer merge envelope",
 	"releases a source", "stops the node of a source", "declares its peer destroyed", "stores its header", "finds its peer gone", "replaces its missing voter",
+	"records the peer's withdrawals",
 }
 
 // grantFromPeer is the argument of actionGetGrant for a grant without the witness.
@@ -85,6 +87,8 @@ type model struct {
 	damagesQuarantinedDisks, damageDestroysTerms bool
 	// abandonsCreates allows detachAbandoningCreates.
 	abandonsCreates bool
+	// reportsWithdrawals allows actionRecordWithdrawals, as cluster version 6 does.
+	reportsWithdrawals bool
 	// voterCounts is indexed by ids.Site, and 0 means 3. A missing disk stands for the largest minority.
 	voterCounts [2]int
 	// restoresWholeMachines allows only power losses, and restores of one site's machines that no counter shows.
@@ -98,7 +102,7 @@ type model struct {
 func (m model) NewInitialState() *world {
 	w := &world{mutation: m.mutation, voterCounts: m.voterCounts, hasAnchors: m.hasAnchors, damagesQuarantinedDisks: m.damagesQuarantinedDisks, damageDestroysTerms: m.damageDestroysTerms, remaining: m.budget}
 	w.abandonsCreates, w.hasExactProofs = m.abandonsCreates, m.hasExactProofs
-	w.restoresWholeMachines = m.restoresWholeMachines
+	w.restoresWholeMachines, w.reportsWithdrawals = m.restoresWholeMachines, m.reportsWithdrawals
 	first := &crosssite.State{}
 	for id, protocol := range []*crosssite.State{first, first.ReplacePeer(&crosssite.Sources{})} {
 		w.sites[id] = site{id: ids.Site(id), group: &group{protocol: protocol, initialHash: w.newInitialHash()}}
@@ -214,6 +218,7 @@ func (w *world) listExchanges(s *site, addIf addFunc) {
 	}
 	next, _ := w.findNextEntry(s)
 	addIf(next != nil && w.canShipRecords(peer), actionIngest, 0)
+	addIf(w.reportsWithdrawals && w.findUnrecordedWithdrawals(s) != 0, actionRecordWithdrawals, 0)
 	addIf(peer.protocol.MirrorPosition > p.ConfirmedPosition && p.CanAccept(peer.protocol.NewConfirmation()), actionConfirm, 0)
 	addIf(w.canIssueLease(s) && !peer.lease.isValid, actionIssueLease, 0)
 	for index := range w.envelopeIDs {
@@ -272,6 +277,8 @@ func (w *world) applyProtocolAction(s *site, a action) (isApplied bool) {
 		w.issueLease(s)
 	case actionIngest:
 		w.ingestEntry(s)
+	case actionRecordWithdrawals:
+		w.recordWithdrawals(s)
 	case actionConfirm:
 		s.protocol.CommitConfirmation(w.getPeer(s).protocol.MirrorPosition)
 	default:

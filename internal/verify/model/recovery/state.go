@@ -233,6 +233,9 @@ func (s *site) isEmpty() bool { return s.group == nil && !s.awaitsDisk }
 type budget struct{ creates, steps, detaches, takeovers, transfers, faults, sourceStops, declarations, staleVerdicts, replacements int }
 
 type world struct {
+	// reportsWithdrawals is that of the model.
+	reportsWithdrawals bool
+
 	voterCounts                                              [2]int
 	mutation                                                 mutation
 	hasAnchors, damagesQuarantinedDisks, damageDestroysTerms bool
