@@ -94,7 +94,7 @@ now waits for the round before it begins: `TestOnlyALocalReadWithALongLivedToken
 - The replicas of a restored minority answer the calls of other nodes, which pass no round at the restored node, until an observer first replies. The argument does not cover this.
   A round before each such call would cover it, at a round trip inside the site for every Raft message, and was not tried. `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers` is expected to fail.
 
-A copy of a node that starts beside the original, and reaches an observer, publishes a later run. The original then stops, and restarts as an old disk. That is kept: the observer
+A copy of a node that starts beside the original, and reaches an observer but [not the original](stale-clone-stops-the-original.md), publishes a later run. The original then stops, and restarts as an old disk. That is kept: the observer
 sees the same after a restore to before a restart, and the copy may have voted under the node's id.
 
 ## What no rule can fix

@@ -6,6 +6,16 @@
 
 **Cause.** The observers record the clone's start as a later run of the node. That is also the evidence of [a restore with memory](restore-without-evidence.md).
 
-**Open.** No fix has been tried.
+**Fix, if the clone reaches the original.** Before a node listens, it dials its own address. If a process with its certificate completes the handshake, the node exits with `node a1 is already running at ...`.
+No observer has then heard the clone, and it has cast no vote. The rules that detect a restore with memory are unchanged.
 
-**Test**, expected to fail. `TestStaleCloneDoesNotStopTheOriginal` runs two trackers against one witness.
+**Test.** `TestStaleCloneRefusesToStartBesideTheOriginal` starts a copy of a node's directories on other ports.
+
+**Cost.** One dial per start. A start is delayed by 500 ms if the node's own address drops its packets.
+
+**Open.** The original still stops if it does not answer the clone within 500 ms, or if the clone has taken its address or has another one in its topology.
+
+Ignoring a later run that started behind was rejected on paper. A node can restart on an old disk, catch up and vote, and then be restored with its earlier memory. The observers see the same runs and counters.
+Ignoring only a run without writes would pass the test below, but not help with a clone that writes to its replicas.
+
+**Test** of the rest, expected to fail. `TestStaleCloneDoesNotStopTheOriginal` runs two trackers against one witness.
