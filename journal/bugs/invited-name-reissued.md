@@ -19,6 +19,14 @@
 Nothing then knows the name, so two machines get certificates for it. What happens if both start was not run.
 
 **Why it is open.** Every record of the invitation is gone. Names are consecutive numbers, and random ones would only make a collision rare. A joining node's addresses cannot be compared
-with its invitation, because the topology file may override them. Binding an invitation to its certificate needs a new field in the site map and a new rule of admission, and was not tried.
+with its invitation, because the topology file may override them. Binding an invitation to its certificate needs a new field in the site map and a new rule of admission, and was not built.
+
+That binding was examined on paper. It would refuse the first machine, but both would still get the name, so the test below would still fail. It also has three open points:
+
+- `node add` invites the machine before it issues the certificate, and a repeat issues another. The invitation would have to follow, or the repeat would lock out a directory that was already copied.
+- A renewed certificate must still join, so the binding needs a value that survives renewal.
+- Once the second machine is a member, the invitation is gone, and the first looks like that member with a new disk. The member's record would need the binding too, and a replaced machine a way to keep it.
+
+The [check for a running copy](stale-clone-stops-the-original.md) was not tested with two such machines.
 
 **Test.** `TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName` is expected to fail.

@@ -9,7 +9,7 @@
 **Fix, if the clone reaches the original.** Before a node listens, it dials its own address. If a process with its certificate completes the handshake, the node exits with `node a1 is already running at ...`.
 No observer has then heard the clone, and it has cast no vote. The rules that detect a restore with memory are unchanged.
 
-**Test.** `TestStaleCloneRefusesToStartBesideTheOriginal` starts a copy of a node's directories on other ports.
+**Test.** `TestStaleCloneRefusesToStartBesideTheOriginal` starts a copy of a node's directories on other ports. Without the fix, the original exits.
 
 **Cost.** One dial per start. A start is delayed by 500 ms if the node's own address drops its packets.
 
