@@ -75,3 +75,21 @@ func TestDisputedEndOfRetentionAllowsNoPurge(t *testing.T) {
 	p.endDispute()
 	require.True(t, p.getEnvelope().isPurgeOrdered())
 }
+
+func TestPurgeGetsNoDisputedTime(t *testing.T) {
+	for name, dispute := range map[string]struct{ lag, lead time.Duration }{"earlier time": {lag: time.Hour}, "later time": {lead: time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			p := newDisputedPair(t)
+			for stepIndex := range lifecycleLength {
+				require.NotNil(t, p.submitCall(ids.SiteA, encodeWriteCall(newLifecycleAppend(0, stepIndex)))[0].Receipt)
+			}
+			key := p.getEnvelope().key
+			p.lag, p.lead = dispute.lag, dispute.lead
+			purge := &Operation{Kind: OperationKind_OPERATION_KIND_PURGE, EnvelopeKey: key[:]}
+			require.Empty(t, p.submitCall(ids.SiteA, mustEncode(&Call{Operations: &Operations{TimeoutMilliseconds: 60_000, Operations: []*Operation{purge}}})))
+			require.False(t, p.getEnvelope().isPurgeOrdered())
+			p.endDispute()
+			require.True(t, p.getEnvelope().isPurgeOrdered())
+		})
+	}
+}
