@@ -90,7 +90,7 @@ now waits for the round before it begins: `TestOnlyALocalReadWithALongLivedToken
 **What remains.**
 
 - A restored site that reaches neither the other site nor the witness. It has the memory and messages of an isolated site, which must accept creates.
-- Downloads, session reads and other local reads with a long-lived token start the round, but do not wait for it. They can be stale for one round trip.
+- Downloads, session reads and other local reads with a long-lived token start a round every 100 ms, but do not wait for it. They can be stale until that round ends.
 - The replicas of a restored minority answer the calls of other nodes, which pass no round at the restored node, until an observer first replies. The argument does not cover this.
   A round before each such call would cover it, at a round trip inside the site for every Raft message, and was not tried. `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers` is expected to fail.
 
