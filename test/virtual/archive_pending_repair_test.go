@@ -14,6 +14,7 @@ import (
 	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/domain/archiveapi"
+	"serafin.example/store/test/testcluster"
 )
 
 func (f *archiverFixture) deleteBundles(site string) {
@@ -82,24 +83,28 @@ func TestDamagedBundlesPreventInSyncAfterADeclaration(t *testing.T) {
 	}
 }
 
+func (f *archiverFixture) acceptLossOfAllBundles(envelopeCount int) {
+	f.finishEnvelopes(envelopeCount)
+	f.waitForEviction()
+	f.Virtual.GetArchiveStore("b").SetFault(failStoreOperation)
+	f.deleteBundles("a")
+	store := f.Virtual.GetArchiveStore("b")
+	objects := store.CopyObjects()
+	for key := range f.copyBundles(store) {
+		delete(objects, key)
+	}
+	store.ReplaceObjects(objects)
+	store.SetFault(nil)
+	time.Sleep(5 * time.Second)
+	f.auditArchive("b", false)
+	for _, site := range history.Sites {
+		f.acceptLostFiles(site)
+	}
+}
+
 func TestBundlesWithAcceptedLossesAllowInSync(t *testing.T) {
 	runArchiverTest(t, func(t *testing.T, f *archiverFixture) {
-		f.finishEnvelopes(4)
-		f.waitForEviction()
-		f.Virtual.GetArchiveStore("b").SetFault(failStoreOperation)
-		f.deleteBundles("a")
-		store := f.Virtual.GetArchiveStore("b")
-		objects := store.CopyObjects()
-		for key := range f.copyBundles(store) {
-			delete(objects, key)
-		}
-		store.ReplaceObjects(objects)
-		store.SetFault(nil)
-		time.Sleep(5 * time.Second)
-		f.auditArchive("b", false)
-		for _, site := range history.Sites {
-			f.acceptLostFiles(site)
-		}
+		f.acceptLossOfAllBundles(4)
 		for _, faults := range [][]string{nil, {"kill a", "start a"}} {
 			f.InjectFaults(faults...)
 			for _, site := range history.Sites {
@@ -107,5 +112,33 @@ func TestBundlesWithAcceptedLossesAllowInSync(t *testing.T) {
 			}
 		}
 		f.waitForArchive("a", "has only damaged bundles", func(status *archiveapi.Status) bool { return int(status.DamagedCount) == len(f.envelopeIDs) })
+	}, withArchiveAfter(0), withFourShards)
+}
+
+func (f *archiverFixture) waitUntilSitesAreInSync() {
+	for _, site := range history.Sites {
+		f.WaitForState(site, client.StateInSync)
+	}
+}
+
+func TestAcceptedLossesAllowInSyncBesideTwoDeadNodes(t *testing.T) {
+	runArchiverTest(t, func(t *testing.T, f *archiverFixture) {
+		f.acceptLossOfAllBundles(16)
+		f.waitUntilSitesAreInSync()
+		f.InjectFaults("kill b6", "kill b7")
+		time.Sleep(20 * time.Second) // Each shard makes another pass over its damaged bundles.
+		f.waitUntilSitesAreInSync()
+	}, withArchiveAfter(0), withFourShards, func(options *testcluster.Options) { options.NodesPerSite, options.ReplaceAfter = 7, 5*time.Second })
+}
+
+func TestAcceptedLossesAllowInSyncAfterArchiveAfterIsRaised(t *testing.T) {
+	runArchiverTest(t, func(t *testing.T, f *archiverFixture) {
+		f.acceptLossOfAllBundles(4)
+		f.waitForAttachment("a", archiveapi.AttachRequest{ArchiveAfter: "87600h"})
+		f.InjectFaults("kill a", "start a")
+		f.waitUntilSitesAreInSync()
+		f.waitForArchive("a", "reports the age of its repairs", func(status *archiveapi.Status) bool {
+			return status.LagSeconds > 0 && status.LagSeconds < time.Hour.Seconds()
+		})
 	}, withArchiveAfter(0), withFourShards)
 }

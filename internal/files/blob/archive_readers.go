@@ -4,6 +4,8 @@ package blob
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
@@ -11,6 +13,10 @@ import (
 	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/net/transport"
 )
+
+// ErrAcceptedLoss marks the failed read of a file whose loss an operator has accepted. Both sites have answered without
+// the file and no archive has failed, but a node that has not answered prevents a proof of its absence.
+var ErrAcceptedLoss = errors.New("its loss was accepted")
 
 // IsProvenAtSite reports whether this site's hot copies prove that a file exists.
 func (d *Downloader) IsProvenAtSite(ctx context.Context, key ids.FileKey) bool {
@@ -55,10 +61,15 @@ func (d *Downloader) OpenWithoutStoring(ctx context.Context, envelope ids.Envelo
 		read.answer = answerUnknown
 		d.includeArchive(read, envelope)
 		err := (&peerSource{fetcher: d.backlog}).pullFromPeer(ctx, []*chunkRead{read})
-		if err == nil && combineMisses(ownAnswer, read.answer) == answerAbsent {
+		switch {
+		case err != nil || read.answer.isHeld():
+			return err
+		case combineMisses(ownAnswer, read.answer) == answerAbsent:
 			return NewNotFoundError(read.key)
+		case ownAnswer != answerArchiveFailed && read.answer != answerArchiveFailed && d.cleanup.losses.getKind(read.key) == lossAccepted:
+			return fmt.Errorf("%w; %w", newFileUnavailableError(read.key, nil), ErrAcceptedLoss)
 		}
-		return err
+		return nil
 	}
 	reader := &fileReader{downloader: d, ctx: ctx, file: file, source: source, memory: memory}
 	if _, err := reader.getChunk(0); err != nil {

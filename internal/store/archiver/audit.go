@@ -205,5 +205,5 @@ func (s *session) listPage(ctx context.Context, cursor, end []byte) (listed map[
 func (s *session) addRepair(change *shard.ArchiveChange, row shard.LocatorRow) {
 	slog.Warn("a bundle is missing or damaged", "key", s.archive.GetBundleKey(row.Key, row.Locator.BundleName))
 	change.Locators = append(change.Locators, newDamageChange(row.Key, row.Locator))
-	change.AddedDueRows = append(change.AddedDueRows, &shard.QueueRow{TimeUnixMicro: s.getDueTime(), EnvelopeKey: row.Key[:]})
+	change.AddedDueRows = append(change.AddedDueRows, s.newRepairRow(row.Key))
 }

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/storeapi"
+	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/flow/pacing"
 	"serafin.example/store/internal/records/shard"
 )
@@ -17,6 +19,9 @@ const backfillPageSize = 256
 
 // backlogAge is the time for which an envelope must have been due to count as backlog.
 const backlogAge = 3 * pollInterval
+
+// maxRepairRowTime is in the year 2248 as Unix milliseconds, and in 1970 as Unix microseconds.
+const maxRepairRowTime = 1 << 43
 
 // getDueTime returns the latest end of an envelope that is due.
 func (s *session) getDueTime() (timeUnixMicro int64) {
@@ -84,6 +89,9 @@ func (s *session) readBackfillPage(rows shard.Reader) *shard.ArchiveChange {
 
 // newDueRow makes an envelope that was archived before due at once.
 func (s *session) newDueRow(source *shard.ArchiveEnvelope) *shard.QueueRow {
+	if source.Locator != nil && !s.isIntact(source.Locator) {
+		return s.newRepairRow(source.Key)
+	}
 	row := &shard.QueueRow{TimeUnixMicro: source.TimeUnixMicro, EnvelopeKey: source.Key[:]}
 	if source.Locator != nil {
 		row.TimeUnixMicro = s.getDueTime()
@@ -91,8 +99,24 @@ func (s *session) newDueRow(source *shard.ArchiveEnvelope) *shard.QueueRow {
 	return row
 }
 
+// newRepairRow returns a row that is due for any ArchiveAfter. Its time is in milliseconds, so it precedes all other rows.
+// A constant time would let a running pass settle the row of a later damage.
+func (s *session) newRepairRow(key ids.EnvelopeKey) *shard.QueueRow {
+	return &shard.QueueRow{TimeUnixMicro: s.options.GetTime().UnixMilli(), EnvelopeKey: key[:]}
+}
+
+func isRepairRow(row *shard.QueueRow) bool { return row.TimeUnixMicro <= maxRepairRowTime }
+
+// getDueDuration returns for how long row has been due.
+func getDueDuration(row *shard.QueueRow, now time.Time, archiveAfter time.Duration) time.Duration {
+	if isRepairRow(row) {
+		return now.Sub(time.UnixMilli(row.TimeUnixMicro))
+	}
+	return now.Sub(time.UnixMicro(row.TimeUnixMicro)) - archiveAfter
+}
+
 func (s *session) listDueRows(rows shard.Reader, after *shard.QueueRow, limit int) []*shard.QueueRow {
-	dueTime := s.getDueTime()
+	dueTime := max(s.getDueTime(), maxRepairRowTime)
 	return slices.DeleteFunc(shard.ListDueRows(rows, after, limit), func(row *shard.QueueRow) bool { return row.TimeUnixMicro > dueTime })
 }
 
@@ -101,9 +125,10 @@ func (s *session) hasDueRows(rows shard.Reader, _ *shard.ArchiveState) bool {
 }
 
 // isUnrepairable reports whether the bundle is damaged, and its envelope has no file or one that is at neither site.
+// An accepted loss needs no new proof, which dead nodes would prevent, and their removal awaits this result.
 func (r *locateResult) isUnrepairable() bool {
 	_, hasLostFile := errors.AsType[*storeapi.LostFilesError](r.err)
-	return r.source.Locator.GetIsDamaged() && (hasLostFile || len(r.source.Files) == 0)
+	return r.source.Locator.GetIsDamaged() && (hasLostFile || errors.Is(r.err, blob.ErrAcceptedLoss) || len(r.source.Files) == 0)
 }
 
 func (s *session) archiveDueEnvelopes(ctx context.Context) error {
@@ -121,7 +146,9 @@ func (s *session) archiveDueEnvelopes(ctx context.Context) error {
 		// A peer site that is being rebuilt may lack a file now, and find it in its archive later.
 		isPeerCaughtUp := s.options.Shards.IsPeerCaughtUp(ctx, s.shard)
 		batch := *s
-		batch.isThrottled = page[0].TimeUnixMicro < s.getDueTime()-backlogAge.Microseconds()
+		batch.isThrottled = slices.ContainsFunc(page, func(row *shard.QueueRow) bool {
+			return getDueDuration(row, s.options.GetTime(), s.archive.ArchiveAfter) > backlogAge
+		})
 		_, err = batch.locateEnvelopes(ctx, getEnvelopeKeys(page), locate, func(results locateResults, change *shard.ArchiveChange) {
 			for key, result := range results {
 				if isPeerCaughtUp && result.isUnrepairable() {
@@ -135,6 +162,9 @@ func (s *session) archiveDueEnvelopes(ctx context.Context) error {
 				switch result := results[ids.EnvelopeKey(row.EnvelopeKey)]; {
 				case result.err != nil:
 					firstFailure = cmp.Or(firstFailure, result.err)
+					if result.source.Locator.GetIsDamaged() && !isRepairRow(row) { // Release 0.3 adds an ordinary row for a repair.
+						change.SettledDueRows, change.AddedDueRows = append(change.SettledDueRows, row), append(change.AddedDueRows, s.newRepairRow(result.source.Key))
+					}
 				case result.source.IsCreateTentative && result.source.Locator == nil:
 					// The row stays until the create is final or voided.
 				case s.needsBundle(result.source):

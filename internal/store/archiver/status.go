@@ -67,8 +67,8 @@ func readShardStatus(rows shard.Reader, attachment sitearchive.Attachment, now t
 	if state.GetArchiveId() == attachment.ID {
 		status.AuditTime, status.ScrubTime = getPassTime(state.Audit), getPassTime(state.Scrub)
 	}
-	for _, row := range shard.ListDueRows(rows, nil, 1) {
-		status.LagSeconds = max(now.Sub(time.UnixMicro(row.TimeUnixMicro))-attachment.ArchiveAfter, 0).Seconds()
+	for _, row := range append(shard.ListDueRows(rows, nil, 1), shard.ListDueRows(rows, &shard.QueueRow{TimeUnixMicro: maxRepairRowTime}, 1)...) {
+		status.LagSeconds = max(status.LagSeconds, getDueDuration(row, now, attachment.ArchiveAfter).Seconds())
 	}
 	for _, row := range shard.ListErasureRows(rows, nil, 1) {
 		status.OldestErasureTime = time.UnixMicro(row.TimeUnixMicro).UTC()
