@@ -8,6 +8,6 @@
 
 **Fix.** A full run applies the same correction to each tombstone that still has bundles. The first run of this release on a repository of release 0.3 is a full one.
 
-**Cost.** A full run reads the tombstone and the manifest of each retained envelope. The time stays wrong until such a run reaches upgraded nodes, and in the case that GB21 names.
+**Cost.** A full run reads the tombstone of each retained envelope ([JQ3](full-run-reads-retained-purges-serially.md)). The time stays wrong until such a run reaches upgraded nodes, and in the case that GB21 names.
 
 **Test.** `TestFullRunCorrectsTombstoneWithTimeOfLastStep`.

@@ -1,7 +1,9 @@
 package virtual
 
 import (
+	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,6 +67,31 @@ func TestFullRunCorrectsTombstoneWithTimeOfLastStep(t *testing.T) {
 		report, err := f.newSession(nil).ExportEnvelopes(ctx, backup.ExportOptions{Selection: backup.Selection{PurgedSince: lastStepTime.Add(5 * time.Second)}, OutputPath: t.TempDir()})
 		require.NoError(t, err)
 		require.EqualValues(t, 1, report.Counts[backup.OutcomeExported])
+	}, withOneShard)
+}
+
+func TestFullRunReadsOnlyTombstonesOfRetainedPurgesConcurrently(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		const purgeCount, readDuration = 8, 10 * time.Second
+		f, leases := newBackupFixture(t), completeLeases(t, s.Cluster, purgeCount)
+		f.runBackup(s.Cluster)
+		for _, purged := range leases {
+			require.NoError(t, s.NewClient().PurgeEnvelope(t.Context(), purged.id))
+		}
+		f.runBackup(s.Cluster)
+		var readCount atomic.Int64
+		f.store.SetFault(func(_ context.Context, operation, key string) error {
+			if operation == "get" && strings.HasPrefix(key, "envelopes/") {
+				readCount.Add(1)
+				time.Sleep(readDuration)
+			}
+			return nil
+		})
+		startTime := time.Now()
+		_, err := f.newSession(s.Cluster).RunBackup(t.Context(), backup.RunOptions{IsFull: true})
+		require.NoError(t, err)
+		require.EqualValues(t, purgeCount, readCount.Load())
+		require.Less(t, time.Since(startTime), 2*readDuration)
 	}, withOneShard)
 }
 

@@ -1,9 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"iter"
+	"maps"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/backup/repository"
@@ -53,23 +58,47 @@ func (s Session) scanRecentPurges(ctx context.Context, shard ids.Shard, maxPurge
 
 // correctRetainedPurges is part of a full run. It applies correctPurgeTime to the tombstones for which --purged-since can matter.
 func (s *shardRun) correctRetainedPurges(ctx context.Context) error {
-	stored := map[ids.EnvelopeKey]*backupapi.Record{}
-	minPurgeTime := s.startTime
-	for key, entry := range s.retainedPurges {
-		tombstone, err := s.Repository.ReadTombstone(ctx, entry)
-		if repository.IgnoreDamage(err) != nil {
-			return err
-		} else if err == nil {
-			if stored[key] = tombstone; getPurgeTime(tombstone).Before(minPurgeTime) {
-				minPurgeTime = getPurgeTime(tombstone)
-			}
+	var mutex sync.Mutex
+	stored, minPurgeTime := map[ids.EnvelopeKey]*backupapi.Record{}, s.startTime
+	err := s.runForEachKey(ctx, maps.Keys(s.retainedPurges), func(ctx context.Context, key ids.EnvelopeKey) error {
+		tombstone, err := s.Repository.ReadTombstone(ctx, s.retainedPurges[key])
+		if err != nil {
+			return repository.IgnoreDamage(err)
 		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if stored[key] = tombstone; getPurgeTime(tombstone).Before(minPurgeTime) {
+			minPurgeTime = getPurgeTime(tombstone)
+		}
+		return nil
+	})
+	if err != nil || len(stored) == 0 {
+		return err
 	}
 	scan := s.newPurgeScan(ctx, s.shard, minPurgeTime)
-	for key, tombstone := range stored {
-		if err := s.correctPurgeTime(ctx, s.retainedPurges[key], tombstone, scan); err != nil {
-			return err
-		}
+	recentPurges, err := scan()
+	if err != nil {
+		return err
 	}
-	return nil
+	maps.DeleteFunc(stored, func(key ids.EnvelopeKey, record *backupapi.Record) bool {
+		return recentPurges[key] <= record.Tombstone.PurgeTimeUnixMicro
+	})
+	return s.runForEachKey(ctx, maps.Keys(stored), func(ctx context.Context, key ids.EnvelopeKey) error {
+		return s.correctPurgeTime(ctx, s.retainedPurges[key], stored[key], scan)
+	})
+}
+
+// runForEachKey calls work concurrently in the run's transferSlots, until a call fails.
+func (s *shardRun) runForEachKey(ctx context.Context, keys iter.Seq[ids.EnvelopeKey], work func(context.Context, ids.EnvelopeKey) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	for key := range keys {
+		if err := s.transferSlots.Acquire(groupCtx, 1); err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		group.Go(func() error {
+			defer s.transferSlots.Release(1)
+			return work(groupCtx, key)
+		})
+	}
+	return group.Wait()
 }
