@@ -20,7 +20,7 @@ const (
 	exclusiveLockPrefix = locksPrefix + "exclusive-"
 	// LockPollInterval is the period at which a waiting process lists the locks.
 	LockPollInterval = 250 * time.Millisecond
-	// lockRequestTimeout bounds the write and the deletion of a lock, unless the retry timeout is longer.
+	// lockRequestTimeout bounds the write and the deletion of a lock, unless the retry timeout is longer and the command is not interrupted.
 	lockRequestTimeout     = 30 * time.Second
 	maxReleaseAttemptCount = 3
 )
@@ -33,9 +33,17 @@ type Lock struct {
 	bypassedKey string
 }
 
-// detachContext returns a context for requests that no interruption ends.
+// detachContext returns a context for requests that outlasts the end of ctx by up to lockRequestTimeout.
 func (r *Repository) detachContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.WithoutCancel(ctx), max(lockRequestTimeout, r.retryTimeout))
+	detached, cancel := context.WithTimeout(context.WithoutCancel(ctx), max(lockRequestTimeout, r.retryTimeout))
+	stopWaiting := context.AfterFunc(ctx, func() {
+		_ = clock.Sleep(detached, lockRequestTimeout) // It fails only if detached has ended.
+		cancel()
+	})
+	return detached, func() {
+		stopWaiting()
+		cancel()
+	}
 }
 
 // Release also works after ctx has ended. If the store fails, the process deletes the lock before it takes its next one.
@@ -77,9 +85,9 @@ func (r *Repository) putLock(ctx context.Context, prefix string) (*Lock, error) 
 	hostName, _ := os.Hostname() // The name is only a hint for the operator.
 	holder := fmt.Sprintf("process %d on host %q since %s", os.Getpid(), hostName, time.Now().UTC().Format(time.RFC3339))
 	// A canceled upload could complete after the release.
-	ctx, cancel := r.detachContext(ctx)
+	writeCtx, cancel := r.detachContext(ctx)
 	defer cancel()
-	if err := r.putBytes(ctx, lock.objectKey, []byte(holder)); err != nil {
+	if err := r.putBytes(writeCtx, lock.objectKey, []byte(holder)); err != nil {
 		return nil, cmp.Or(err, lock.Release(ctx))
 	}
 	return lock, nil
