@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cli/backup/clusterapi"
 	"serafin.example/store/internal/cli/backup/repository"
 	"serafin.example/store/internal/domain/backupapi"
@@ -25,6 +26,8 @@ const (
 type envelopeTask struct {
 	// listedVersions has the highest version that each site has listed, or 0 once a later read at that site is stored.
 	listedVersions [2]uint32
+	// isRecorded means that a comparison has found the envelope's objects as the inventory expects them, and no repair must read them.
+	isRecorded bool
 	// The job sets these.
 	readVersion uint32
 	failure     error
@@ -36,6 +39,12 @@ func (t *envelopeTask) lacksVersionOf(site ids.Site) bool {
 
 func (t *envelopeTask) isPending() bool {
 	return t.failure != nil || t.lacksVersionOf(ids.SiteA) || t.lacksVersionOf(ids.SiteB)
+}
+
+// isOnlyAtUnreachableSite reports whether no scanned site has listed a stored envelope, and its home cannot be asked.
+// That site lists any further step when it returns.
+func (t *envelopeTask) isOnlyAtUnreachableSite() bool {
+	return t.isRecorded && t.listedVersions == [2]uint32{} && clusterapi.GetReason(t.failure) == problem.ReasonHomeUnreachable
 }
 
 func (t *envelopeTask) addListedVersions(versions [2]uint32) {
@@ -78,7 +87,7 @@ func (s *shardRun) startEnvelope(ctx context.Context, site ids.Site, key ids.Env
 			return err
 		}
 	}
-	task := &envelopeTask{listedVersions: listedVersions}
+	task := &envelopeTask{listedVersions: listedVersions, isRecorded: listed != nil && listed.IsRecorded && listed.MissingErr == nil && !s.options.IsRepair}
 	s.batch[key] = task
 	return s.startJob(ctx, key, func() error {
 		entry, err := s.readEntryUnlessListed(ctx, key, listed)
@@ -167,7 +176,7 @@ func (s *shardRun) finishBatch(ctx context.Context, site ids.Site) (err error) {
 	}
 	for key, task := range s.batch {
 		switch earlier := s.pendingTasks[key]; {
-		case !task.isPending():
+		case !task.isPending() || task.isOnlyAtUnreachableSite():
 		case earlier != nil:
 			earlier.addListedVersions(task.listedVersions)
 			earlier.failure = cmp.Or(task.failure, earlier.failure)

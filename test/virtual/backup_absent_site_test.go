@@ -1,0 +1,48 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/cli/backup"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/test/knownbug"
+	"serafin.example/store/test/scenario"
+)
+
+func TestComparisonIsCompleteWithoutEnvelopeOfUnreachableSite(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		f := newBackupFixture(t)
+		f.runBackup(s.Cluster)
+		s.InjectFaults("cut b witness", "cut a b")
+		s.WaitForState("a", client.StateAlone)
+		envelopeID := s.CreateEnvelope("b")
+		f.runBackup(s.Cluster)
+		s.ViewEnvelope("b", envelopeID)
+		s.InjectFaults("kill b")
+		f.requireNothingMissed(s.Cluster)
+		f.runBackup(s.Cluster)
+
+		s.InjectFaults("heal", "start b")
+		s.WaitForRecovery()
+		require.EqualValues(t, 1, f.runBackup(s.Cluster)[backup.OutcomeStored], "the step that only site b had")
+		f.requireNothingMissed(s.Cluster)
+	}, withOneShard)
+}
+
+func TestRunIsCompleteBesideTentativeCreateOfIsolatedSite(t *testing.T) {
+	knownbug.ExpectFailure(t, "JQ5", "the run is not complete")
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		f, document := newBackupFixture(t), history.NewFile(scenario.SmallFileSize)
+		s.WaitForSuccess("a", s.NewCreate(document))
+		f.runBackup(s.Cluster)
+		s.InjectFaults("cut a witness", "cut a b")
+		s.SendOnce("a", s.NewCreate(document))
+		time.Sleep(6 * time.Second)
+		_, err := f.newSession(s.Cluster).RunBackup(t.Context(), backup.RunOptions{})
+		require.NoError(t, err, "the run is not complete")
+	}, withOneShard)
+}
