@@ -15,3 +15,6 @@
 ## JP4: a site map without a quorum
 
 An independent tester of the fix, a model, killed the nodes of the site map's group instead. That site could not consent, so the command asked only the witness, and ignored the summary that it had fetched. The summary now decides in both cases, and the test has both.
+
+The tester then showed the same in a link cut, where no summary arrives. The witness must now hear all nodes of the other site but one, instead of half. `TestFenceInALinkCutNeedsAllButOneNodeOfTheOtherSite` fails without that.
+So in a cut, two dead nodes refuse the command even where their groups have been replaced.

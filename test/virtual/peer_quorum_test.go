@@ -68,3 +68,13 @@ func TestHalfOfASiteThatHasTakenOverStaysReady(t *testing.T) {
 		waitForReadinessStatus(s, http.StatusOK)
 	}, func(options *testcluster.Options) { options.NodesPerSite = 4 })
 }
+
+func TestFenceInALinkCutNeedsAllButOneNodeOfTheOtherSite(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		s.InjectFaults("cut a b", "kill b4", "kill b5")
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, s.GetOperator().SetSiteMode(t.Context(), "a", client.ModeFenced), "hears only 3 of its 5 nodes")
+		s.InjectFaults("start b4")
+		s.WaitUntil("site a is fenced", func() error { return s.GetOperator().SetSiteMode(t.Context(), "a", client.ModeFenced) })
+	}, func(options *testcluster.Options) { options.NodesPerSite = 5 })
+}

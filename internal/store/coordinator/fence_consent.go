@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -31,7 +32,7 @@ var (
 )
 
 // fenceForOperator fences this site unless its peer is fenced or cannot serve every shard and file group. If the peer does not answer, the witness
-// must hear most of its nodes: the witness forgets the fence of a site that has stopped. It fails if neither answers.
+// must hear all but one of its nodes: the witness forgets the fence of a site that has stopped, and two dead nodes can break a quorum. It fails if neither answers.
 func (c *SiteController) fenceForOperator(ctx context.Context) error {
 	peerSummaries := make(chan *Summary, 1)
 	go func() { peerSummaries <- c.status.fetchPeerSummary() }()
@@ -55,8 +56,11 @@ func (c *SiteController) fenceForOperator(ctx context.Context) error {
 			return errPeerModeUnknown
 		case peer.IsFenced:
 			return errSiteFenced
-		case 2*len(peer.HeardNodes) >= len(c.options.GetPeerNodes()):
+		case len(peer.HeardNodes) >= len(c.options.GetPeerNodes())-1:
 			return nil
+		case peer.IsSettled && 2*len(peer.HeardNodes) >= len(c.options.GetPeerNodes()):
+			obstacle = fmt.Sprintf("does not answer, and may lack quorums: the witness hears only %d of its %d nodes", len(peer.HeardNodes), len(c.options.GetPeerNodes()))
+			return errPeerNotServing
 		case peer.IsSettled:
 			return errPeerSilent
 		default:
