@@ -69,23 +69,34 @@ type batchResult struct {
 	err       error
 }
 
-// shareBatchCheck lets the readers of one record use one slot and one query.
+// shareBatchCheck lets the readers of one record use one slot and one query, which ends only with the last of them.
 func (r *Resolver) shareBatchCheck(ctx context.Context, batch []ids.FileInfo, minRun syncutil.RunNumber, slots *semaphore.Weighted) ([]location, error) {
 	digest := ids.Hash(sha256.Sum256(ids.JoinFileKeys(getKeys(batch))))
-	for ctx.Err() == nil {
-		result, err := r.batchChecks.GetResult(ctx, digest, minRun, func() (result batchResult) {
-			if result.err = slots.Acquire(ctx, 1); result.err == nil {
-				defer slots.Release(1)
-				result.locations, result.err = r.checkBatch(ctx, batch)
-			}
-			return result
-		})
-		if err != nil || result.err == nil {
-			return result.locations, err
+	runCtx, removeWaiter := r.batchContexts.addWaiter(digest)
+	defer removeWaiter()
+	runCheck := func() (result batchResult) {
+		if result.err = slots.Acquire(runCtx, 1); result.err == nil {
+			defer slots.Release(1)
+			result.locations, result.err = r.checkBatch(runCtx, batch)
 		}
-		minRun = r.batchChecks.GetNextNumber() // The request that ran the check has ended.
+		return result
 	}
-	return nil, ctx.Err()
+	results := make(chan []location, 1)
+	go func() {
+		for ctx.Err() == nil {
+			if result, err := r.batchChecks.GetResult(ctx, digest, minRun, runCheck); err == nil && result.err == nil {
+				results <- result.locations
+				return
+			}
+			minRun = r.batchChecks.GetNextNumber() // The run had lost its last waiter before this request arrived.
+		}
+	}()
+	select {
+	case locations := <-results:
+		return locations, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // checkSlotTable has an entry for each tenant with a running check, so that no tenant waits for another. The zero value is ready for use.

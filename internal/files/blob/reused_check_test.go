@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 
@@ -86,6 +87,41 @@ func TestSharedCheckOutlastsTheRequestThatBeganIt(t *testing.T) {
 	locations, err := node.Resolver.shareBatchCheck(c.ctx, getInfos(file), minRun, semaphore.NewWeighted(1))
 	require.NoError(t, err)
 	require.Positive(t, locations[0].holderCount)
+}
+
+func TestAbandonedRequestDoesNotRestartSharedCheck(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	node, file := c.getNode(ids.SiteA, 1), c.newFile(smallSize)
+	c.uploadToOneSite(node, file)
+	resolver, slots := node.Resolver, semaphore.NewWeighted(1)
+	require.True(t, slots.TryAcquire(1))
+	minRun := resolver.batchChecks.GetNextNumber()
+	startRequest := func(ctx context.Context, expectedWaiterCount int) <-chan error {
+		result := make(chan error, 1)
+		go func() {
+			_, err := resolver.shareBatchCheck(ctx, getInfos(file), minRun, slots)
+			result <- err
+		}()
+		c.waitUntil(func(t *assert.CollectT) {
+			resolver.batchContexts.mutex.Lock()
+			defer resolver.batchContexts.mutex.Unlock()
+			require.Greater(t, resolver.batchChecks.GetNextNumber(), minRun)
+			for _, entry := range resolver.batchContexts.entries {
+				require.Equal(t, expectedWaiterCount, entry.waiterCount)
+			}
+		})
+		return result
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	abandoned, waiting := startRequest(ctx, 1), startRequest(c.ctx, 2)
+	cancel()
+	require.ErrorIs(t, <-abandoned, context.Canceled)
+	slots.Release(1)
+	require.NoError(t, <-waiting)
+	require.Equal(t, minRun+1, resolver.batchChecks.GetNextNumber(), "the check was restarted")
+	require.Empty(t, resolver.batchContexts.entries)
 }
 
 // A late transfer can replace the pack, which discards the result of the earlier check.
