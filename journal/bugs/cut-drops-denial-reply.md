@@ -23,7 +23,7 @@ A sweep in the simulation cut the link at 12 times, 7.5 ms apart, with 10 seeds 
 | One site ignores its denial in a cut | Unsafe. Site a cannot tell a lost reply from a lost lookup, after which site b creates the key. Site b cannot tell a lost reply from a delivered one, after which site a creates it. |
 | The witness assigns such keys to one site | It needs new state at the witness and the sites, and does not help while the witness is down. |
 
-**What remains.** Both sites refuse a key in a cut if each was told that the other may have it, or if the cut drops the reply in one of the three cases above. Without the witness, they also refuse a [forwarded create](forwarded-create-is-kept.md) in flight.
+**What remains.** Both sites refuse a key in a cut if each was told that the other may have it, or if the cut drops the reply in one of the three cases above. While site b has no grant, as without the witness, they also refuse a create in flight that site a has [forwarded](forwarded-create-is-kept.md). Release 0.3 refused those with the witness too. `TestRowForwardedToSiteBIsAcceptedInACutWithoutTheWitness` is expected to fail.
 
 **Cost.** Such a create, and each row of a send that began at site b, now has its home at site b.
 

@@ -6,10 +6,13 @@
 
 **Cause.** Site a forwarded the rows, whose keys were in doubt. The `Detach` of site b kept them, although their only caller was site a, which took over and created them again.
 
-**Fix.** A `Detach` abandons forwarded creates, so they need a grant or are voided. Like [imports](import-abandons-other-creates.md), they take turns with the creates that a `Detach` keeps.
+**Fix.** A `Detach` of site b abandons forwarded creates, so they need a grant or are voided. Like [imports](import-abandons-other-creates.md), they take turns with the creates that a `Detach` keeps.
 
-**What remains.** A leader that is elected between the append and the `Detach` does not know which creates were forwarded, and keeps them. That comes from reading, and is a case of [AV3](paused-site-keeps-create.md).
+**What remains.** Site a keeps forwarded creates, as in release 0.3. If it loses site b and the witness, the rows in flight from site b get two envelopes, which the feed reports.
+A leader of site b that is elected between the append and the `Detach` also keeps them, because it does not know which were forwarded. That comes from reading. Both are cases of [AV3](paused-site-keeps-create.md).
 
-**Cost.** In a link cut without the witness, both sites refuse the forwarded creates that were in flight, until the witness or the link returns. Their receiver cannot tell that cut from its own isolation. Forwarded and other creates of one shard wait up to two round trips for each other.
+**What failed.** The first fix applied to both sites, and [stopped creates in a cut](forwarded-create-is-refused.md) that release 0.3 accepted.
 
-**Test.** `TestForwardedRowHasOneEnvelopeAfterTheIsolationOfItsReceiver`.
+**Cost.** In a link cut in which site b has no grant, both sites refuse the creates in flight that site a has forwarded. That is the rest of TW3. Forwarded and other creates of one shard wait up to two round trips for each other at site b.
+
+**Tests.** `TestForwardedRowHasOneEnvelopeAfterTheIsolationOfSiteB`. `TestForwardedRowHasOneEnvelopeAfterTheIsolationOfSiteA` is expected to fail.

@@ -2,11 +2,14 @@ package shard
 
 import "slices"
 
-// A Detach keeps or abandons all unconfirmed creates. It must abandon imports, and the creates that the peer has forwarded,
-// because the peer accepts those again after a Takeover. It must keep the others. So an attached leader never has both
-// kinds unconfirmed: a create stays in the queue until the peer has confirmed those of the other kind.
+// A Detach keeps or abandons all unconfirmed creates. So an attached leader never has both kinds unconfirmed:
+// a create stays in the queue until the peer has confirmed those of the other kind.
 
-func (o *operation) isAbandonable() bool { return o.Request.IsImport() || o.isForwarded }
+// isAbandonable reports whether a Detach must abandon the create of o, because the peer accepts it again after a Takeover.
+// Site a keeps a forwarded create, since in a cut without a grant no site would otherwise accept its key.
+func (e *operationEvaluator) isAbandonable(o *operation) bool {
+	return o.Request.IsImport() || o.isForwarded && !e.protocol.WinsTieBreak()
+}
 
 // hasUnconfirmedAbandonableCreates knows only the creates of this leader.
 func (e *operationEvaluator) hasUnconfirmedAbandonableCreates() bool {
@@ -56,10 +59,10 @@ func (e *operationEvaluator) removeHeldCreates() (held []*operation) {
 		}
 		turn := e.createTurn
 		if isFirst && turn.commandCount == 0 && turn.lastPosition <= e.peer.confirmedPosition {
-			turn.isAbandonable, isNewTurn = o.isAbandonable(), true
+			turn.isAbandonable, isNewTurn = e.isAbandonable(o), true
 		}
 		isFirst = false
-		mustWait := turn.isAbandonable != o.isAbandonable() || !isNewTurn && len(held) > 0
+		mustWait := turn.isAbandonable != e.isAbandonable(o) || !isNewTurn && len(held) > 0
 		if mustWait {
 			held = append(held, o)
 		}
