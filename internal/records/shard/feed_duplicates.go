@@ -39,11 +39,18 @@ func (p *feedPager) extendUncheckedRange(create *FeedEvent) {
 	p.ranges = p.ranges.replaceRange(&FeedRange{Kind: kind, Site: uint32(site), FirstPosition: firstPosition, LastPosition: lastPosition})
 }
 
+// hasDeferredCreates reports whether the cursor may still get a create of site before one that it has passed.
+// That create could extend the unchecked range over creates that were checked, so the check waits for it.
+func (p *feedPager) hasDeferredCreates(site ids.Site) bool {
+	deferred := p.getDeferredRange(site)
+	return deferred != nil && !deferred.ExcludesCreates
+}
+
 // reportUncheckedDuplicates checks a part of the unchecked range, once this site holds all that the cursor has passed.
 // The range of site b waits for that of site a.
 func (p *feedPager) reportUncheckedDuplicates(site ids.Site) {
 	unchecked := p.ranges.FindRange(FeedRangeKind_FEED_RANGE_KIND_UNCHECKED, site)
-	if unchecked == nil || p.page.HasMore || p.positions[p.machine.getPeerSite()] > p.protocol.MirrorPosition {
+	if unchecked == nil || p.page.HasMore || p.hasDeferredCreates(site) || p.positions[p.machine.getPeerSite()] > p.protocol.MirrorPosition {
 		return
 	}
 	nextPosition := unchecked.LastPosition + 1

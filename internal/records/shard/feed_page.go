@@ -120,7 +120,11 @@ func (p *feedPager) prepareEvent(event *FeedEvent) (tentative *writtenStep) {
 
 // takeNextEvent is takeEvent for the first undelivered row of its log.
 func (p *feedPager) takeNextEvent(event *FeedEvent) {
-	if deferred := p.getDeferredRange(ids.Site(event.Site)); deferred.containsPosition(event.Position) {
+	site := ids.Site(event.Site)
+	if deferred := p.getDeferredRange(site); deferred.containsPosition(event.Position) {
+		if p.hasDeferredCreates(site) && p.ranges.FindRange(FeedRangeKind_FEED_RANGE_KIND_UNCHECKED, site) != nil {
+			p.page.HasMore = true // The next page may check that range.
+		}
 		p.ranges = p.ranges.trimRange(deferred, event.Position+1)
 	}
 	p.takeEvent(event)
