@@ -104,9 +104,9 @@ func TestNewReferencePromotesAnEvictedFile(t *testing.T) {
 // Fault test 8.
 func TestUnequalArchivesCauseNoCycleOfFetchingAndEvicting(t *testing.T) {
 	runEvictionTest(t, func(t *testing.T, f evictionFixture) {
-		attachAtB := func(archiveAfter string) {
+		attachAtB := func(location, archiveAfter string) {
 			f.WaitUntil("the archive is attached", func() error {
-				return f.attachArchive("b", archiveapi.AttachRequest{Location: f.Virtual.GetArchiveLocation("b"), ArchiveAfter: archiveAfter, IsEvictionEnabled: new(true)})
+				return f.attachArchive("b", archiveapi.AttachRequest{Location: location, ArchiveAfter: archiveAfter, IsEvictionEnabled: new(true)})
 			})
 		}
 		f.attachOwnArchives("a")
@@ -114,7 +114,7 @@ func TestUnequalArchivesCauseNoCycleOfFetchingAndEvicting(t *testing.T) {
 		f.waitUntilArchived("a")
 		f.requireConstantHotTier(len(f.files), len(f.files))
 
-		attachAtB("1h")
+		attachAtB(f.Virtual.GetArchiveLocation("b"), "1h")
 		f.finishEnvelopes(10)
 		f.waitUntilArchived("a")
 		f.requireConstantHotTier(len(f.files), len(f.files))
@@ -127,7 +127,7 @@ func TestUnequalArchivesCauseNoCycleOfFetchingAndEvicting(t *testing.T) {
 			}
 			return nil
 		}, "b")
-		attachAtB("0s")
+		attachAtB("", "0s") // A location would count as a move, whose scrub can meet the fault.
 		f.WaitForStatus("a", "has evicted the later files", func(status client.SiteStatus) bool { return int(status.FilesStored) <= len(f.files)/2 })
 		hotCount := f.countHotFiles("a")
 		f.requireConstantHotTier(hotCount, len(f.files))
