@@ -4,7 +4,7 @@ One row per id. A bug counts as open while any part of it is, and then has a tes
 G ids are bugs of `d58896e5` that independent testers found before the work on release 0.4. HA, HB, HC, HE, HF, HL, HM, HN, HP, HQ and HR ids, and all J ids, were found during that work, some of them in its own fixes.
 Z ids are bugs of `04f48ff`. K and N ids are bugs of `05315de`, U ids those of the unreleased recovery code, and T ids gaps in the checks. CI ids were found by the test suite.
 Each other prefix stands for one [tester](independent-tests.md) or one piece of work, which the entry names. All finders are models.
-CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature and a rate. TP3 is the [cost](bugs/recover-replaces-replica-at-version-1.md) of the fix of TK2.
+CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature and a rate. TP3 is the [cost](bugs/recover-replaces-replica-at-version-1.md) of the fix of TK2, and JP6 a [cost](bugs/time-after-suspension.md) of that of LE2.
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
@@ -18,7 +18,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | Z12 | open | `TestConsecutivePowerCutsBlockNoNewEnvelope`, `TestPowerCutOfALoneSiteThatWroteNothingNeedsNoOperator` | [power-cuts](power-cuts.md) |
 | Z13 | open | `TestPowerCutDuringAReturnNeedsNoOperator`, `TestPowerCutDuringAReturnDoubtsNoVoidedCreate`, `TestPowerCutBeforeATakeoverArrivesNeedsNoOperator`, `TestPowerCutDuringALongCatchUpNeedsNoOperator`, `TestEnvelopeOfAReturningSiteIsSignedAfterTheOtherSiteFailsInTheCatchUp` | [power-cuts](power-cuts.md) |
 | Z14 | open | `TestTrustedAnchorsNeedNoOperatorAfterPowerCuts`, `TestPowerCutOfTwoNodesWithoutTheWitnessBlocksNothing` | [power-cuts](power-cuts.md) |
-| Z24 | open | `TestStaleCloneDoesNotStopTheOriginal` | [stale-clone-stops-the-original](bugs/stale-clone-stops-the-original.md) |
+| Z24 | open | `TestStaleCloneRefusesToStartBesideTheOriginal`, `TestStaleCloneDoesNotStopTheOriginal` | [stale-clone-stops-the-original](bugs/stale-clone-stops-the-original.md) |
 | K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestBackupIsCompleteAfterOutageInterruptsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
 | SR1 | open | `TestCatchUpDoesNotStarveLiveRequests` | [version-5-on-separate-machines](version-5-on-separate-machines.md) |
 | K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bugs/late-verdict.md) |
@@ -32,7 +32,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | DR2 | open | `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers`, `TestNodeThatIsRestoredWithItsMemoryCompletesNoFreshnessRound`, `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp`, `TestSiteThatIsRestoredWithItsMemoryCompletesNoOutsideRound`, `TestOnlyALocalReadWithALongLivedTokenPrecedesTheOutsideRound` | [restore-without-evidence](bugs/restore-without-evidence.md) |
 | AV3 | open | `TestCreateWhoseClientLeftDuringAPauseIsNotApplied`, `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut`, `TestResumedSiteAbandonsAppendedCreateAndAcceptsNewKeys`, `TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes`, `TestCreateAtASitePausedAsItDetachesMakesOneEnvelope`, `TestCreateAtAPausedSiteMakesOneEnvelopeWithoutTheWitness` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
 | U3 | open | `TestRecoveryOfRestoredMachinesStopsAtLateEvidence`, `TestRecoveryNeedsConfirmationUnlessACopyHasAllSteps`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss`, `TestRestoreOfAllProcessesRepeatsNoVersion`, `TestIsolatedSiteThatIsRestoredToBeforeItsCutNoticesItsLoss`, `TestIdleSiteThatIsRestoredToLongBeforeItsCutNoticesItsLoss` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md), [stray-file-404](bugs/stray-file-404.md), [damaged-replica-merged-last](bugs/damaged-replica-merged-last.md), [restore-without-evidence](bugs/restore-without-evidence.md), [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |
-| FN1 | open | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bugs/withdrawn-create-after-site-loss.md) |
+| FN1 | open | `TestLoggedWithdrawalBeforeAGrantBarsAnOlderDisk`, `TestLoggedGrantProvesAnEarlierWithdrawalCommitted`, `TestWithdrawalRecordedAheadOfTheMirrorBarsAnOlderDisk`, `TestWithdrawalIsRecordedWhileTheMirrorWaitsForAFile`, `TestDestroyedWithdrawalLeavesTheStateOfAnAcknowledgedCreate`, `TestCreateWhoseWithdrawalWasDestroyedIsNotRestored` | [withdrawn-create-after-site-loss](bugs/withdrawn-create-after-site-loss.md) |
 | K43 | open | `TestSiteThatMissedRemovalRefusesRemovedNode`, `TestCommands`, `TestSiteThatMissedRemovalRefusesRemovedNodeAfterTheCut`, `TestFencedSiteRefusesRemovedNode`, `TestDecommissionNamesProcessesThatMissedRemoval` | [verify-without-keys](bugs/verify-without-keys.md), [removed-node-certificate](bugs/removed-node-certificate.md) |
 | EE5 | open | `TestLossyLinkToASiteThatTheWitnessHearsRarelyGivesAVerdict`, `TestLinkThatDropsMostPacketsGivesNoVerdict` | [lossy-link-gives-verdict](bugs/lossy-link-gives-verdict.md) |
 | TN3 | open | `TestCreateAtAPausedSiteMakesOneEnvelopeAfterTheWitnessLostItsDisk` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
@@ -41,6 +41,9 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | EE6 | open | `TestPowerCutWithAKeyPendingAtBothSitesNeedsNoOperator` | [reboot-after-graceful-stop](bugs/reboot-after-graceful-stop.md) |
 | JF1 | open | `TestWriteBeyondItsBudgetFindsRecentDamage` | [large-write-reuses-file-checks](bugs/large-write-reuses-file-checks.md) |
 | JP7 | open | `TestReleaseOfATenantHoldFailsIfAPlacementOutlastsIt`, `TestLatePlacementThatHasReadATenantHoldDoesNotOutlastItsRelease` | [late-placement-outlasts-release](bugs/late-placement-outlasts-release.md) |
+| TW3 | open | `TestRowIsAcceptedInACutThatDropsTheDenialReply`, `TestKeyThatBothSitesHaveDeniedIsCreatedOnceTheyMeet`, `TestKeyInDoubtIsDeniedAndCreatedAtTheOtherSite`, `TestRowForwardedToSiteBIsAcceptedInACutWithoutTheWitness` | [cut-drops-denial-reply](bugs/cut-drops-denial-reply.md) |
+| JM4 | open | `TestForwardedRowHasOneEnvelopeAfterTheIsolationOfSiteB`, `TestForwardedRowHasOneEnvelopeAfterTheIsolationOfSiteA` | [forwarded-create-is-kept](bugs/forwarded-create-is-kept.md) |
+| JQ5 | open | `TestRunIsCompleteBesideTentativeCreateOfIsolatedSite` | [absent-site-keeps-runs-incomplete](bugs/absent-site-keeps-runs-incomplete.md) |
 | GH2 | fixed | `TestFeedReportsADuplicateToAConsumerThatChangesSite`, `TestFeedMustReportExactlyTheDuplicates` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
 | GK2 | fixed | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
 | GC6 | fixed | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
@@ -67,7 +70,6 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | EE3 | fixed | `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater`, `TestOldDiskThatIsCheckedBeforeAnyComparisonIsNeverProven` | [refuting-voter-is-not-counted](bugs/refuting-voter-is-not-counted.md) |
 | EE4 | fixed | `TestPartialGrantCoversACreateThatPrecedesAnEnvelopeWithASkippedStep` | [kept-create-behind-backlog](bugs/kept-create-behind-backlog.md) |
 | HU1 | fixed | `TestForwardedMergeOmitsTheCommonSteps`, `TestForwardedMergeSendsManyMissingStepsInPieces`, `TestEnvelopeIsPartialBetweenTwoPiecesOfAForwardedMerge` | [merge-sends-whole-chain](bugs/merge-sends-whole-chain.md) |
-| TW3 | fixed | `TestRowIsAcceptedInACutThatDropsTheDenialReply`, `TestKeyThatBothSitesHaveDeniedIsCreatedOnceTheyMeet`, `TestKeyInDoubtIsDeniedAndCreatedAtTheOtherSite` | [cut-drops-denial-reply](bugs/cut-drops-denial-reply.md) |
 | TW2 | fixed | `TestCutDuringAResumedBulkSendDoesNotBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
 | K15 | fixed | `TestReferencedFileWithoutACopyIsUnavailable`, `TestSealVerifiesTheBytesOfEveryFile`, `TestCheckReadsALargeFileAgain`, `TestSignatureVerifiesTheFilesAtBothSites`, `TestRequestBeyondItsBudgetFindsRecentDamage`, `TestLongCheckOfARecordIsNeverSilentFor4Seconds` | [damaged-file-answers](bugs/damaged-file-answers.md) |
 | TR2 | fixed | `TestCreatesThatWereResetDuringAPauseAreNotAppliedOverHTTP2` | [close-alert-hides-request-age](bugs/close-alert-hides-request-age.md) |
@@ -95,7 +97,6 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | JH8 | fixed | `TestRefusedWritesDoNotEvictACreateWithAnUnknownOutcome` | [refusals-evict-unknown-create](bugs/refusals-evict-unknown-create.md) |
 | JM1 | fixed | `TestDuplicateIsReportedOnceToAConsumerThatAlternatesInACatchUp` | [duplicate-event-repeats](bugs/duplicate-event-repeats.md) |
 | JM2 | fixed | `TestOnlyATakeoverThatIsNotIngestedAbandonsCreates` | [ingested-takeover-abandons-creates](bugs/ingested-takeover-abandons-creates.md) |
-| JM4 | fixed | `TestForwardedRowHasOneEnvelopeAfterTheIsolationOfItsReceiver` | [forwarded-create-is-kept](bugs/forwarded-create-is-kept.md) |
 | JM3 | fixed | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-event-and-old-consumers](bugs/duplicate-event-and-old-consumers.md) |
 | JE2 | fixed | `TestSiteDeliversMirroredCreatesBehindAnUndecidedStepInAOneWayCut` | [mirrored-create-behind-undecided-step](bugs/mirrored-create-behind-undecided-step.md) |
 | JF2 | fixed | `TestWriteOnADelayedConnectionDoesNotReviveAFile` | [delayed-connection-revives-file](bugs/delayed-connection-revives-file.md) |
@@ -126,7 +127,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | JH11 | fixed | `TestErasureIsNotReportedByADisputedTime` | [disputed-time-is-taken-for-certain](bugs/disputed-time-is-taken-for-certain.md) |
 | JP2 | fixed | `TestShownCopyBesideItsSuccessorStaysReplaced` | [shown-copy-blocks-signed-version](bugs/shown-copy-blocks-signed-version.md) |
 | JP3 | fixed | `TestCheckedShownCopyIsNewContentWhenItIsSigned` | [shown-copy-blocks-signed-version](bugs/shown-copy-blocks-signed-version.md) |
-| JP4 | fixed | `TestFenceIsRefusedWhileTheOtherSiteLacksQuorums` | [fence-beside-site-without-quorums](bugs/fence-beside-site-without-quorums.md) |
+| JP4 | fixed | `TestFenceIsRefusedWhileTheOtherSiteLacksQuorums`, `TestFenceInALinkCutNeedsAllButOneNodeOfTheOtherSite` | [fence-beside-site-without-quorums](bugs/fence-beside-site-without-quorums.md) |
 | JP8 | fixed | `TestHalfOfASiteThatHasTakenOverStaysReady` | [half-site-is-ready-without-its-peer](bugs/half-site-is-ready-without-its-peer.md) |
 | JR1 | fixed | `TestAnchorThatMissedADetachmentProvesNothingAfterAWipe` | [failed-anchor-write-is-trusted](bugs/failed-anchor-write-is-trusted.md) |
 | JR2 | fixed | `TestDamagedReplicaOfANodeThatMissedTheAcknowledgementIsKept` | [damaged-replica-misses-acknowledgement](bugs/damaged-replica-misses-acknowledgement.md) |
@@ -140,6 +141,15 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | JH10 | fixed | `TestOnlyARepeatIsExemptFromAFullAllowance` | [named-files-lift-the-allowance](bugs/named-files-lift-the-allowance.md) |
 | JN1 | fixed | `TestMetadataOfAVoidHasTheLimitOfSharedMembers` | [bulk-void-refuses-after-voiding](bugs/bulk-void-refuses-after-voiding.md) |
 | JN5 | fixed | `TestSlowTransfersLeaveRoomForManySigners` | [slow-transfers-refuse-signers](bugs/slow-transfers-refuse-signers.md) |
+| JP9 | fixed | `TestPurgeGetsNoDisputedTime` | [purge-at-disputed-time-is-backdated](bugs/purge-at-disputed-time-is-backdated.md) |
+| JQ1 | fixed | `TestAcceptedLossesAllowInSyncBesideTwoDeadNodes` | [accepted-loss-beside-dead-nodes](bugs/accepted-loss-beside-dead-nodes.md) |
+| JQ2 | fixed | `TestAcceptedLossesAllowInSyncAfterArchiveAfterIsRaised` | [longer-archive-after-postpones-repairs](bugs/longer-archive-after-postpones-repairs.md) |
+| JQ3 | fixed | `TestFullRunReadsOnlyTombstonesOfRetainedPurgesConcurrently` | [full-run-reads-retained-purges-serially](bugs/full-run-reads-retained-purges-serially.md) |
+| JQ4 | fixed | `TestInterruptionEndsRetriesOfLockRequests` | [interrupted-backup-waits-for-retry-timeout](bugs/interrupted-backup-waits-for-retry-timeout.md) |
+| JQ6 | fixed | `TestAbandonedRequestDoesNotRestartSharedCheck` | [abandoned-read-restarts-shared-check](bugs/abandoned-read-restarts-shared-check.md) |
+| JV1 | fixed | `TestRowForwardedToSiteAIsAcceptedInACutWithoutTheWitness` | [forwarded-create-is-refused](bugs/forwarded-create-is-refused.md) |
+| JV2 | fixed | `TestDuplicateIsReportedOnceAfterADeferredCreate` | [duplicate-event-repeats-after-deferred-create](bugs/duplicate-event-repeats-after-deferred-create.md) |
+| JL5 | fixed | `TestUnequalArchivesCauseNoCycleOfFetchingAndEvicting` | [eviction-test-starts-a-move](bugs/eviction-test-starts-a-move.md) |
 | GO11 | fixed | `TestDecommissionKeepsTheOnlyDisksOfAnEnvelope` | [decommission-gave-up-only-disks](bugs/decommission-gave-up-only-disks.md) |
 | GO10 | fixed | `TestShardWaitsForAReplacedVoterUntilItReturns` | [replacement-ended-wait-for-disk](bugs/replacement-ended-wait-for-disk.md) |
 | GK6 | fixed | `TestOnlyAConfirmedLossGivesUpTheVotersOfAnEnvelope` | [replaced-machines-lost-envelopes](bugs/replaced-machines-lost-envelopes.md) |

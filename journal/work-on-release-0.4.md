@@ -12,7 +12,7 @@ They had two shapes:
 
 In HL1 to HL3 the fix's own test asserted the new bug, and the history checker had copied the rule. Only a tester who started from the promises saw them.
 
-The second group of fixes, for the J ids and the bugs that the first had left open, repeated that: JM1, JM2, JM4, JN1 to JN6, JP1, JP2, JP5, JP8 and the JQ ids are bugs of fixes. In JP2 the checker had again copied the rule.
+The second group of fixes, for the J ids and the bugs that the first had left open, repeated that: JM1, JM2, JM4, JN1 to JN6, JP1, JP2, JP5, JP8, JV1, JV2 and all JQ ids but JQ5 are bugs of fixes. In JP2 the checker had again copied the rule.
 Four of the bugs that testers found in the first group needed a node of release 0.3, or the moment of the rise (JU1 to JU4).
 
 ## Tests that changed
@@ -33,6 +33,7 @@ Four of the bugs that testers found in the first group needed a node of release 
 Testers who had not written them reviewed these changes. They found four tests of the feed and of creates weaker, which were made strict again. What they found and still holds:
 
 - The limits on hops and messages are higher, and U4's test of three nodes runs in virtual time instead of on processes.
+- The test of a lossy link allows a verdict in 15 of 40 seeds. The import's test no longer covers a token's first import. `files_stay_deleted` is off after a loss of several disks.
 - The history recorder counts an interim response as the end of a silence.
 - GT4's test calls the eviction itself, so it does not show that followers evict. GT6's limits what a further tenant adds, because each node still checks each shard every 10 s.
 - `TestCatchUpDoesNotStarveLiveRequests` may fail instead of having to, because it passes in 2 of 12 runs.
@@ -63,6 +64,8 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 - Audit records take a disputed time. A node that restarts while the witness is down forgets a dispute's lead, and may accept a signature after `expires_at`. An express copy lacks the deferred start of retention.
 - Run once: the upload of a new file got 200 instead of 201, beside a slow node in a site with both releases.
 - After the upgrade, a policy on a tenant's hexadecimal id was listed as not in force, although it refused a purge.
+- Bytes that a signature, and not a view, first attaches as a shown copy leave the earlier document current when they are signed without `replaces`.
+- A backup run dates a purge that no feed row has by a time that may be disputed. An attach that changes only a setting may record a new endpoint without the checks of a move.
 - Below version 6, a rebuilt site can attach an abandoned location.
 
 ### Waits and limits
@@ -71,6 +74,7 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 - Run: with 70 ms of delay on every node of a site, a catch-up showed no progress for 35 s.
 - Run once, under load: an erasure pass with an archive took 6.3 s, against 0.7 s in release 0.3. At a load average of 600 on 32 cores, passes took up to 97 s.
 - Run: `TestFloodGets429OnlyWhileAnotherTenantsStepsAreSlow` failed once, with a download of 1.5 s, and then passed 240 times. The cause is unknown.
+- Undecided purges answer 503 after `declare-destroyed` until the rebuild.
 - `site drain` ignores the other site's shards in doubt. The growth of a group waits for a node with a lost route.
 - `home_unreachable` ends a restore before `--retry-timeout`. A restore of a repository of version 6 through a node of release 0.3 may wait for good.
 - If the second upload of GC13's fix fails in a cut, the command does not send the file again. JU1 may remain for nodes of release 0.2.
