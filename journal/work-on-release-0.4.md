@@ -66,6 +66,8 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 - After the upgrade, a policy on a tenant's hexadecimal id was listed as not in force, although it refused a purge.
 - Bytes that a signature, and not a view, first attaches as a shown copy leave the earlier document current when they are signed without `replaces`.
 - A backup run dates a purge that no feed row has by a time that may be disputed. An attach that changes only a setting may record a new endpoint without the checks of a move.
+- A purge by `fork resolve` bypasses the check of JP9. JM4 may remain at site b after an election between the append and the `Detach`.
+- Run once: in a one-way cut, 1 of 605 acknowledged creates was missing from site b's feed until the heal. It may be the rest of JE2.
 - Below version 6, a rebuilt site can attach an abandoned location.
 
 ### Waits and limits
@@ -75,6 +77,8 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 - Run once, under load: an erasure pass with an archive took 6.3 s, against 0.7 s in release 0.3. At a load average of 600 on 32 cores, passes took up to 97 s.
 - Run: `TestFloodGets429OnlyWhileAnotherTenantsStepsAreSlow` failed once, with a download of 1.5 s, and then passed 240 times. The cause is unknown.
 - Undecided purges answer 503 after `declare-destroyed` until the rebuild.
+- Run: `TestCorruptCopiesAreBypassedAndRepaired` failed once at a load average above 500, with "file not found" for an upload, and then passed 31 times on two busy cores. The cause is unknown.
+- Run: at that load, a run of all tests had seven process tests fail. In two the log shows that a node exited after its disk had stalled for 10 s; the others timed out. All passed without that load.
 - `site drain` ignores the other site's shards in doubt. The growth of a group waits for a node with a lost route.
 - `home_unreachable` ends a restore before `--retry-timeout`. A restore of a repository of version 6 through a node of release 0.3 may wait for good.
 - If the second upload of GC13's fix fails in a cut, the command does not send the file again. JU1 may remain for nodes of release 0.2.
