@@ -149,6 +149,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | JQ6 | fixed | `TestAbandonedRequestDoesNotRestartSharedCheck` | [abandoned-read-restarts-shared-check](bugs/abandoned-read-restarts-shared-check.md) |
 | JV1 | fixed | `TestRowForwardedToSiteAIsAcceptedInACutWithoutTheWitness` | [forwarded-create-is-refused](bugs/forwarded-create-is-refused.md) |
 | JV2 | fixed | `TestDuplicateIsReportedOnceAfterADeferredCreate` | [duplicate-event-repeats-after-deferred-create](bugs/duplicate-event-repeats-after-deferred-create.md) |
+| JL6 | fixed | `TestRefusedReleaseDoesNotInterruptAHold` | [late-placement-outlasts-release](bugs/late-placement-outlasts-release.md#jl6-the-first-fix-answered-409) |
 | JL5 | fixed | `TestUnequalArchivesCauseNoCycleOfFetchingAndEvicting` | [eviction-test-starts-a-move](bugs/eviction-test-starts-a-move.md) |
 | GO11 | fixed | `TestDecommissionKeepsTheOnlyDisksOfAnEnvelope` | [decommission-gave-up-only-disks](bugs/decommission-gave-up-only-disks.md) |
 | GO10 | fixed | `TestShardWaitsForAReplacedVoterUntilItReturns` | [replacement-ended-wait-for-disk](bugs/replacement-ended-wait-for-disk.md) |

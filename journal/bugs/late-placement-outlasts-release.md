@@ -6,11 +6,17 @@
 
 **Cause.** The node compared the revision only with its first read. A placement between that read and the release's commit outlasts the release, as it must.
 
-**Fix.** The node compares the revision with the release's result too, and answers 409 if the hold is still active. The finder's script passes, with 0 of 18.
+**Fix.** The node compares the revision with the release's result too, and answers 503 `outcome_unknown` if the hold is still active. The repeat then gets 409. The finder's script passes, with 0 of 18.
 
 **Test.** `TestConditionalReleaseFailsIfAPlacementOutlastsIt` fails without the fix.
 
 **Cost.** None.
+
+## JL6: the first fix answered 409
+
+`TestStorageSweep` failed once: a list lacked a hold that no successful release had ended. The result of a release is read when it is confirmed, so it can include a later placement.
+The release had then taken effect, the hold was inactive in between, and 409 said otherwise. The sweep's history was not kept; `TestRefusedReleaseDoesNotInterruptAHold` gives the same violation with the 409, and passes with the 503.
+Two earlier tests, of concurrent releases at both sites, did not show it. The test of JH3 now repeats a release that gets 503.
 
 ## JP7: a tenant's hold
 

@@ -37,6 +37,9 @@ func TestConditionalReleaseFailsIfAPlacementOutlastsIt(t *testing.T) {
 			time.Sleep(5 * time.Millisecond)
 			release := s.Recorder.ReleaseHold(ctx, target, id, "case", condition)
 			placement.Wait()
+			if release.IsRetryable() {
+				release = s.Recorder.ReleaseHold(ctx, target, id, "case", condition)
+			}
 			isHeld := len(s.Recorder.ListHolds(ctx, target, id).Holds.Names) > 0
 			require.Equal(t, isHeld, release.Code == client.CodeVersionConflict, "offset %s: %s", offset, release)
 			if isHeld {
@@ -44,5 +47,29 @@ func TestConditionalReleaseFailsIfAPlacementOutlastsIt(t *testing.T) {
 			}
 		}
 		require.Positive(t, conflictCount)
+	})
+}
+
+// A placement follows a release while that awaits its confirmation, so the hold is inactive in between.
+func TestRefusedReleaseDoesNotInterruptAHold(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		ctx, siteA, siteB := t.Context(), s.Recorder.PickTarget(testcluster.Tenant, "a"), s.Recorder.PickTarget(testcluster.Tenant, "b")
+		for offset := time.Duration(0); offset < 200*time.Millisecond; offset += 10 * time.Millisecond {
+			id := s.CreateEnvelope("a")
+			require.True(t, s.Recorder.PlaceHold(ctx, siteA, id, "case").IsSuccess())
+			condition := s.Recorder.ListHolds(ctx, siteA, id)
+			var clients sync.WaitGroup
+			clients.Go(func() { s.Recorder.ReleaseHold(ctx, siteA, id, "case", condition) })
+			clients.Go(func() {
+				time.Sleep(offset)
+				s.Recorder.PlaceHold(ctx, siteA, id, "case")
+			})
+			for range 30 {
+				time.Sleep(7 * time.Millisecond)
+				clients.Go(func() { s.Recorder.ListHolds(ctx, siteB, id) })
+			}
+			clients.Wait()
+		}
+		s.CheckHistory()
 	})
 }

@@ -125,6 +125,15 @@ func (p *Policy) CheckRelease(r *Restriction, seenRevision int64) *problem.Error
 	return nil
 }
 
+// CheckReleaseResult fails if p, the result of a release, still has the hold by a placement that the read with seenRevision lacked.
+// That is no refusal: the release has ended the earlier placements, and a concurrent one may end the rest. A repeat gets the final answer.
+func (p *Policy) CheckReleaseResult(name string, seenRevision int64) error {
+	if conflict := p.CheckRelease(p.FindHold(name), seenRevision); conflict != nil {
+		return problem.Unavailablef(problem.ReasonOutcomeUnknown, "the release has ended only the earlier placements, so repeat it: %s", conflict.Detail)
+	}
+	return nil
+}
+
 // GetNextRevision returns the revision of a change. The time orders it after the changes that a recovery has yet to restore.
 func (p *Policy) GetNextRevision(nowUnixMicro int64) int64 {
 	return max(p.GetRevision()+1, nowUnixMicro)

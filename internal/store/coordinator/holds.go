@@ -87,10 +87,5 @@ func (s *EnvelopeService) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, 
 	if policy, err = s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_JOIN, Change: change}); err != nil {
 		return err
 	}
-	// A placement that has arrived since the read keeps the hold.
-	if conflict := policy.CheckRelease(policy.FindHold(name), seenRevision); conflict != nil {
-		conflict.IsPartlyApplied = true
-		return conflict
-	}
-	return nil
+	return policy.CheckReleaseResult(name, seenRevision)
 }

@@ -40,9 +40,8 @@ func (s *Service) UpdateTenant(ctx context.Context, update custody.TenantUpdate)
 			Detail: "a concurrent command has released a hold or shortened the retention that this one has set; its other changes are in force"}
 	}
 	for _, name := range update.ReleasedHolds {
-		if conflict := tenant.Policy.CheckRelease(tenant.Policy.FindHold(name), update.SeenRevision); conflict != nil {
-			conflict.IsPartlyApplied, conflict.Detail = true, conflict.Detail+"; the command's other changes are in force"
-			return Tenant{}, conflict
+		if err := tenant.Policy.CheckReleaseResult(name, update.SeenRevision); err != nil {
+			return Tenant{}, err
 		}
 	}
 	tenant.IsPolicyIncomplete = false

@@ -159,7 +159,7 @@ func TestReleaseOfATenantHoldFailsIfAPlacementOutlastsIt(t *testing.T) {
 		return submit(ctx, id, operation)
 	}
 	_, err = service.UpdateTenant(t.Context(), custody.TenantUpdate{TenantName: "acme", ReleasedHolds: []string{"case"}, SeenRevision: placed.Policy.GetRevision()})
-	require.True(t, problem.HasCode(err, problem.VersionConflict), "%v", err)
+	require.ErrorContains(t, err, "has ended only the earlier placements")
 }
 
 // The release reaches every shard between the late placement's read and its write.
