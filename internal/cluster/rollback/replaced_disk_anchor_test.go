@@ -75,6 +75,12 @@ func TestDiskOfARestoredMachineStaysUnprovenAfterARunOnAnotherDisk(t *testing.T)
 // A node whose replicas are all quarantined marks its disk as checked without a verdict.
 func TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater(t *testing.T) {
 	node, _, network := startCheckedNode(t, 5)
+	// The proof needs the final counter, which a stop omits if an answer changes the history meanwhile.
+	waitUntil(t, func() bool {
+		node.mutex.Lock()
+		defer node.mutex.Unlock()
+		return node.history.IsKnownToWitness && !node.isHistoryUnsaved && node.uncomparedHistory == nil
+	})
 	node.stopNode()
 	network.SetStalled(ids.Witness, true)
 	node.startNode(t, network, self)
