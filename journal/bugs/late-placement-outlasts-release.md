@@ -22,7 +22,16 @@ Two earlier tests, of concurrent releases at both sites, did not show it. The te
 
 An independent tester of the fix, a model, found the same in `tenant set --release`, in 15 of 24 trials. The command now checks its result too. `TestReleaseOfATenantHoldFailsIfAPlacementOutlastsIt` fails without that.
 
-**Open.** The finder's script still fails in 4 of 24 trials: the placement reads the hold before the release, and writes after the release has ended. The data is kept, and a repeat of the release ends the hold.
-`TestLatePlacementThatHasReadATenantHoldDoesNotOutlastItsRelease` is expected to fail.
+**Symptom of the rest.** The finder's script still failed in 4 of 24 trials: the placement read the hold before the release, and wrote after the release had ended. A retention period outlasted its shortening in the same way.
 
-**Rejected on paper.** A placement that withdraws itself once it sees the release. A release ends all earlier placements of the same process, so that could end another client's acknowledged hold. The check must move into the shards, as for an envelope.
+**Cause.** Only the node checked the placement's revision, at its read. It also chose the new revision then, so a placement that was written late could have a lower one than a release had seen.
+
+**Fix.** A placement first goes to the tenant's primary shard alone, which checks it when it applies it, and raises its revision above the stored one. A refusal changes nothing.
+Once that shard has the placement, the node completes it in all shards, and each later release finds it in its result. A shorter retention checks its result like a release.
+
+**Tests.** `TestLatePlacementThatHasReadATenantHoldDoesNotOutlastItsRelease`, `TestReleaseOfATenantHoldEndsNoPlacementThatWasWrittenAfterItsRead` and `TestLateTenantUpdateDoesNotOutlastItsSuccessfulRelease` fail without the fix.
+
+**Cost.** Cluster version 6. A command with `--hold` or `--retain` takes one more change of one shard, in series. If that shard fails, no other gets the placement.
+
+**Rejected on paper.** A placement that withdraws itself once it sees the release: a release ends all earlier placements of the same process, so that could end another client's acknowledged hold.
+A check in every shard: some would accept the placement and others refuse it.

@@ -125,11 +125,11 @@ func (p *Policy) CheckRelease(r *Restriction, seenRevision int64) *problem.Error
 	return nil
 }
 
-// CheckReleaseResult fails if p, the result of a release, still has the hold by a placement that the read with seenRevision lacked.
+// CheckReleaseResult fails if r, which may be nil, is still active in the result of a release that is conditional on seenRevision.
 // That is no refusal: the release has ended the earlier placements, and a concurrent one may end the rest. A repeat gets the final answer.
-func (p *Policy) CheckReleaseResult(name string, seenRevision int64) error {
-	if conflict := p.CheckRelease(p.FindHold(name), seenRevision); conflict != nil {
-		return problem.Unavailablef(problem.ReasonOutcomeUnknown, "the release has ended only the earlier placements, so repeat it: %s", conflict.Detail)
+func (r *Restriction) CheckReleaseResult(seenRevision int64) error {
+	if r.IsActive() && seenRevision < maxRevision {
+		return problem.Unavailablef(problem.ReasonOutcomeUnknown, "the release has ended only the earlier placements, so repeat it: %s was placed again after revision %d", r.Describe(), seenRevision)
 	}
 	return nil
 }
@@ -204,13 +204,30 @@ func (p *Policy) PlaceHold(name string, placement *Placement, seenRevision, nowU
 	switch hold := p.FindHold(name); {
 	case placement == nil:
 		return change, p.CheckHoldCount(name)
-	case hold.findPlacement(placement.WriterId).GetPlacedSequence() >= placement.PlacedSequence:
+	case hold.includesPlacement(placement):
 		return &Policy{}, nil
 	case hold.checkPlacement(seenRevision) != nil:
 		return &Policy{}, hold.checkPlacement(seenRevision)
 	}
 	change.Restrictions[0].Placements = []*Placement{placement}
 	return change, cmp.Or(p.CheckHoldCount(name), p.checkSize())
+}
+
+// AdmitPlacement is PlaceHold for the restrictions of change that have placement. It returns a copy of change, in which
+// the revisions of those exceed that of p.
+func (p *Policy) AdmitPlacement(change *Policy, placement *Placement, seenRevision int64) (*Policy, *problem.Error) {
+	admitted := Join(change)
+	for _, r := range admitted.Restrictions {
+		stored := p.findRestriction(r)
+		if !r.IsActive() || !r.includesPlacement(placement) || stored.includesPlacement(placement) {
+			continue
+		}
+		if conflict := stored.checkPlacement(seenRevision); conflict != nil {
+			return &Policy{}, conflict
+		}
+		r.PlacedRevision = p.GetNextRevision(r.PlacedRevision)
+	}
+	return admitted, nil
 }
 
 // CheckPurge returns nil if no policy prevents a purge at now. completionTime is zero unless the envelope is completed.

@@ -101,6 +101,11 @@ func (r *Restriction) findPlacement(writerID uint64) *Placement {
 	return nil
 }
 
+// includesPlacement reports whether r has placement or a later one of its writer. r may be nil.
+func (r *Restriction) includesPlacement(placement *Placement) bool {
+	return r.findPlacement(placement.WriterId).GetPlacedSequence() >= placement.PlacedSequence
+}
+
 // replacePlacements returns a copy of r with placements, which are sorted. It keeps the format of cluster version 5 if that suffices.
 func (r *Restriction) replacePlacements(revision int64, placements []*Placement) *Restriction {
 	result := &Restriction{HoldName: r.HoldName, RetentionMicroseconds: r.RetentionMicroseconds, PlacedRevision: revision}

@@ -56,7 +56,7 @@ func (u TenantUpdate) ApplyTo(current *Policy, placement *Placement, nowUnixMicr
 	if failure := Join(current, change).CheckHoldCount(u.Holds...); failure != nil {
 		return nil, failure
 	}
-	if failure := current.checkSize(); failure != nil && (len(u.Holds) > 0 || u.Retention != nil && *u.Retention > 0) {
+	if failure := current.checkSize(); failure != nil && u.HasPlacement() {
 		return nil, failure
 	}
 	for _, name := range u.Holds {
@@ -78,6 +78,22 @@ func (u TenantUpdate) ApplyTo(current *Policy, placement *Placement, nowUnixMicr
 		}
 	}
 	return Join(current, change), nil
+}
+
+// HasPlacement reports whether the update places a hold or a retention period.
+func (u TenantUpdate) HasPlacement() bool {
+	return len(u.Holds) > 0 || u.Retention != nil && *u.Retention > 0
+}
+
+// CheckReleaseResults is CheckReleaseResult for the holds and the longer retention periods of previous that the update has released.
+func (u TenantUpdate) CheckReleaseResults(previous, result *Policy) error {
+	for _, r := range previous.GetRestrictions() {
+		isShortened := u.Retention != nil && r.IsActive() && r.RetentionMicroseconds > u.Retention.Microseconds()
+		if err := result.findRestriction(r).CheckReleaseResult(u.SeenRevision); err != nil && (isShortened || slices.Contains(u.ReleasedHolds, r.HoldName)) {
+			return err
+		}
+	}
+	return nil
 }
 
 // replaceRetention releases the periods in current and places the new one.

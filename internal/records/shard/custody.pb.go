@@ -132,7 +132,7 @@ type CustodyRequest struct {
 	Action   CustodyAction          `protobuf:"varint,1,opt,name=action,proto3,enum=serafin.shard.v1.CustodyAction" json:"action,omitempty"`
 	HoldName string                 `protobuf:"bytes,2,opt,name=hold_name,json=holdName,proto3" json:"hold_name,omitempty"`
 	Change   *custody.Policy        `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
-	// Identifies the placement of hold_name, so that a repeat changes nothing. It is absent below cluster version 6.
+	// Identifies the placement of hold_name, or the new one in change, so that a repeat changes nothing. It is absent below cluster version 6.
 	Placement *custody.Placement `protobuf:"bytes,4,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The revision that the client of the placement has read, if it names one.
 	SeenRevision *int64 `protobuf:"varint,5,opt,name=seen_revision,json=seenRevision,proto3,oneof" json:"seen_revision,omitempty"`

@@ -27,15 +27,22 @@ func (r *CustodyRequest) isValid() bool {
 	case CustodyAction_CUSTODY_ACTION_PLACE_HOLD:
 		return custody.CheckHoldName(r.HoldName) == nil && (r.Placement == nil || r.Placement.IsValid())
 	case CustodyAction_CUSTODY_ACTION_JOIN:
-		return r.Change.IsValid()
+		return r.Change.IsValid() && (r.Placement == nil || r.Placement.IsValid())
 	default:
 		return false
 	}
 }
 
-// placeHold returns the change that a request with CUSTODY_ACTION_PLACE_HOLD makes to policy.
-func (r *CustodyRequest) placeHold(policy *custody.Policy, timeUnixMicro int64) (*custody.Policy, *problem.Error) {
-	return policy.PlaceHold(r.HoldName, r.Placement, *cmp.Or(r.SeenRevision, new(int64(math.MaxInt64))), timeUnixMicro)
+// ComputeChange returns the change that a valid request makes to policy, or its rejection.
+func (r *CustodyRequest) ComputeChange(policy *custody.Policy, timeUnixMicro int64) (*custody.Policy, *problem.Error) {
+	switch seenRevision := *cmp.Or(r.SeenRevision, new(int64(math.MaxInt64))); {
+	case r.Action == CustodyAction_CUSTODY_ACTION_PLACE_HOLD:
+		return policy.PlaceHold(r.HoldName, r.Placement, seenRevision, timeUnixMicro)
+	case r.Placement != nil:
+		return policy.AdmitPlacement(r.Change, r.Placement, seenRevision)
+	default:
+		return r.Change, nil
+	}
 }
 
 // getCustodyChange returns nil unless the operation changes a policy.
@@ -107,8 +114,8 @@ func (e *operationEvaluator) rejectUnconfirmableChange(o *operation) {
 
 func (e *operationEvaluator) queueCustodyChange(o *operation) {
 	var rejection *problem.Error
-	if o.Custody.Action == CustodyAction_CUSTODY_ACTION_PLACE_HOLD {
-		_, rejection = o.Custody.placeHold(e.machine.readCustodyRow(o.key).Policy, 0)
+	if o.Custody.Action == CustodyAction_CUSTODY_ACTION_PLACE_HOLD || o.Custody.Placement != nil {
+		_, rejection = o.Custody.ComputeChange(e.machine.readCustodyRow(o.key).Policy, 0)
 	}
 	switch {
 	case e.peer.isAbsent:

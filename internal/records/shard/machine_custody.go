@@ -180,12 +180,9 @@ func (m *machine) appendCustodyRequest(subject ids.EnvelopeKey, request *Custody
 	if !m.canAppendCustodyRequest(subject) {
 		return false
 	}
-	change := request.Change
-	if request.Action == CustodyAction_CUSTODY_ACTION_PLACE_HOLD {
-		var rejection *problem.Error
-		if change, rejection = request.placeHold(m.readCustodyRow(subject).Policy, timeUnixMicro); rejection != nil {
-			return false
-		}
+	change, rejection := request.ComputeChange(m.readCustodyRow(subject).Policy, timeUnixMicro)
+	if rejection != nil {
+		return false
 	}
 	m.appendCustodyChange(subject, change)
 	return true

@@ -87,5 +87,5 @@ func (s *EnvelopeService) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, 
 	if policy, err = s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_JOIN, Change: change}); err != nil {
 		return err
 	}
-	return policy.CheckReleaseResult(name, seenRevision)
+	return policy.FindHold(name).CheckReleaseResult(seenRevision)
 }

@@ -21,14 +21,20 @@ func (s *Service) UpdateTenant(ctx context.Context, update custody.TenantUpdate)
 	if err != nil {
 		return Tenant{}, err
 	}
-	policy, failure := update.ApplyTo(tenant.Policy, s.options.NewPlacement(), s.options.GetAgreedTime().UnixMicro())
+	previous, placement := tenant.Policy, s.options.NewPlacement()
+	policy, failure := update.ApplyTo(previous, placement, s.options.GetAgreedTime().UnixMicro())
 	if failure != nil {
 		return Tenant{}, failure
 	}
 	if ids.NewTenant(update.TenantName) != tenant.ID {
 		policy.TenantName = tenant.Policy.GetTenantName()
 	}
-	if tenant.Policy, err = s.JoinTenantPolicy(ctx, tenant, policy, update.QuotaBytes != nil); err != nil {
+	if placement != nil && update.HasPlacement() {
+		if tenant.Policy, err = s.admitPlacement(ctx, tenant, policy, placement, update.SeenRevision); err != nil {
+			return Tenant{}, err
+		}
+	}
+	if tenant.Policy, err = s.JoinTenantPolicy(ctx, tenant, custody.Join(policy, tenant.Policy), update.QuotaBytes != nil); err != nil {
 		return Tenant{}, err
 	}
 	if err := s.releaseAlias(ctx, tenant); err != nil {
@@ -39,13 +45,36 @@ func (s *Service) UpdateTenant(ctx context.Context, update custody.TenantUpdate)
 		return Tenant{}, &problem.Error{Code: problem.VersionConflict, IsPartlyApplied: true,
 			Detail: "a concurrent command has released a hold or shortened the retention that this one has set; its other changes are in force"}
 	}
-	for _, name := range update.ReleasedHolds {
-		if err := tenant.Policy.CheckReleaseResult(name, update.SeenRevision); err != nil {
-			return Tenant{}, err
-		}
+	if err := update.CheckReleaseResults(previous, tenant.Policy); err != nil {
+		return Tenant{}, err
 	}
 	tenant.IsPolicyIncomplete = false
 	return tenant, nil
+}
+
+// admitPlacement joins policy into the primary shard of current, and returns that shard's result. The shard orders placement
+// against all releases: it either refuses it, or has it in the result of each release that it applies later.
+func (s *Service) admitPlacement(ctx context.Context, current Tenant, policy *custody.Policy, placement *custody.Placement, seenRevision int64) (*custody.Policy, error) {
+	if err := s.CheckChangeAvailable(); err != nil {
+		return nil, err
+	}
+	operation := newJoinOperation(current, policy)
+	operation.Custody.Placement, operation.Custody.SeenRevision = placement, &seenRevision
+	result, err := s.options.SubmitOperation(ctx, s.getPrimaryShard(current.ID), operation)
+	if cause, isProblem := errors.AsType[*problem.Error](err); isProblem && cause.Code != problem.VersionConflict {
+		return nil, newIncompletePolicyError(cause)
+	}
+	return result.GetCustody(), err
+}
+
+func newJoinOperation(current Tenant, policy *custody.Policy) *shard.Operation {
+	subject := shard.GetTenantSubject(current.ID)
+	request := &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_JOIN, Change: policy.OmitStoredReleases(current.copies)}
+	return &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_CUSTODY, EnvelopeKey: subject[:], Custody: request}
+}
+
+func newIncompletePolicyError(cause *problem.Error) error {
+	return problem.Unavailablef(problem.ReasonOutcomeUnknown, "the policy may be in force in only some shards, so repeat the command: %s", cause.Detail)
 }
 
 // releaseAlias ends the restrictions of the tenant's alias that its own policy now includes, so that no restore brings them back.
@@ -99,13 +128,12 @@ func (s *Service) JoinTenantPolicy(ctx context.Context, current Tenant, policy *
 	if err := s.CheckChangeAvailable(); err != nil {
 		return nil, err
 	}
-	subject := shard.GetTenantSubject(tenant)
-	request := &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_JOIN, Change: policy.OmitStoredReleases(current.copies)}
+	operation := newJoinOperation(current, policy)
 	policy = custody.Join(current.Policy, policy)
-	request.KnownPolicyDigest = policy.ComputeDigest()
-	results, err := s.submitToAllShards(ctx, &shard.Operation{Kind: shard.OperationKind_OPERATION_KIND_CUSTODY, EnvelopeKey: subject[:], Custody: request}, policy.SizeVT())
+	operation.Custody.KnownPolicyDigest = policy.ComputeDigest()
+	results, err := s.submitToAllShards(ctx, operation, policy.SizeVT())
 	if cause, isProblem := errors.AsType[*problem.Error](err); isProblem {
-		return nil, problem.Unavailablef(problem.ReasonOutcomeUnknown, "the policy may be in force in only some shards, so repeat the command: %s", cause.Detail)
+		return nil, newIncompletePolicyError(cause)
 	}
 	isJoined := map[string]bool{}
 	for _, result := range results {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,7 +16,6 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/custody"
 	"serafin.example/store/internal/records/shard"
-	"serafin.example/store/test/knownbug"
 )
 
 type fakeShard struct {
@@ -39,7 +39,11 @@ func (f *fakeShard) submitOperation(operation *shard.Operation) (*shard.Result, 
 		return nil, problem.Unavailablef(problem.ReasonNoQuorum, "injected")
 	}
 	id := ids.Tenant(operation.EnvelopeKey)
-	f.policies[id] = custody.Join(f.policies[id], operation.Custody.Change)
+	change, rejection := operation.Custody.ComputeChange(f.policies[id], 0)
+	if rejection != nil {
+		return nil, rejection
+	}
+	f.policies[id] = custody.Join(f.policies[id], change)
 	return &shard.Result{Custody: f.policies[id]}, nil
 }
 
@@ -59,19 +63,21 @@ func newFakeService() (*Service, []fakeShard) {
 
 func TestInterruptedUpdateIsReportedUntilAnyUpdateCompletesIt(t *testing.T) {
 	service, shards := newFakeService()
+	// A placement that the primary shard refuses reaches no other shard.
+	failing := &shards[(int(service.getPrimaryShard(ids.NewTenant("acme")))+1)%len(shards)]
 	for _, update := range []custody.TenantUpdate{{Holds: []string{"case"}}, {ReleasedHolds: []string{"case"}, SeenRevision: 1 << 62}} {
-		update.TenantName, shards[1].refusesWrites = "acme", true
+		update.TenantName, failing.refusesWrites = "acme", true
 		_, err := service.UpdateTenant(t.Context(), update)
 		require.ErrorContains(t, err, "repeat the command")
 		for _, isIncomplete := range []bool{true, false} {
 			tenants, _, err := service.ListTenants(t.Context(), nil)
 			require.NoError(t, err)
 			require.Equal(t, isIncomplete, tenants[0].IsPolicyIncomplete)
-			shards[1].refusesWrites = false
+			failing.refusesWrites = false
 			_, err = service.UpdateTenant(t.Context(), custody.TenantUpdate{TenantName: "acme"})
 			require.NoError(t, err)
 		}
-		require.ElementsMatch(t, update.Holds, shards[1].policies[ids.NewTenant("acme")].ListHolds())
+		require.ElementsMatch(t, update.Holds, failing.policies[ids.NewTenant("acme")].ListHolds())
 	}
 }
 
@@ -164,19 +170,45 @@ func TestReleaseOfATenantHoldFailsIfAPlacementOutlastsIt(t *testing.T) {
 
 // The release reaches every shard between the late placement's read and its write.
 func TestLatePlacementThatHasReadATenantHoldDoesNotOutlastItsRelease(t *testing.T) {
-	knownbug.ExpectFailure(t, "JP7", "the hold is active again")
 	service, shards := newFakeService()
 	update := custody.TenantUpdate{TenantName: "acme", Holds: []string{"case"}}
 	placed, err := service.UpdateTenant(t.Context(), update)
 	require.NoError(t, err)
 	released := custody.Join(placed.Policy, &custody.Policy{Restrictions: []*custody.Restriction{placed.Policy.FindHold("case").NewRelease()}})
-	submit := service.options.SubmitOperation
+	submit, once := service.options.SubmitOperation, sync.Once{}
 	service.options.SubmitOperation = func(ctx context.Context, id ids.Shard, operation *shard.Operation) (*shard.Result, error) {
 		if operation.Custody != nil {
-			shards[id].policies[placed.ID] = custody.Join(shards[id].policies[placed.ID], released)
+			once.Do(func() {
+				for _, fake := range shards {
+					fake.policies[placed.ID] = released
+				}
+			})
 		}
 		return submit(ctx, id, operation)
 	}
-	_, _ = service.UpdateTenant(t.Context(), update) // A conflict is a right answer too.
-	require.Empty(t, shards[0].policies[placed.ID].ListHolds(), "the hold is active again")
+	_, err = service.UpdateTenant(t.Context(), update)
+	for _, fake := range shards {
+		require.Empty(t, fake.policies[placed.ID].ListHolds(), "the hold is active again")
+	}
+	require.ErrorContains(t, err, "was placed and released")
+}
+
+// The late placement reads before the acknowledged one, so its own revision is below the one that the release has seen.
+func TestReleaseOfATenantHoldEndsNoPlacementThatWasWrittenAfterItsRead(t *testing.T) {
+	service, _ := newFakeService()
+	update, submit := custody.TenantUpdate{TenantName: "acme", Holds: []string{"case"}}, service.options.SubmitOperation
+	var seen Tenant
+	service.options.SubmitOperation = func(ctx context.Context, id ids.Shard, operation *shard.Operation) (_ *shard.Result, err error) {
+		if operation.Custody != nil && seen.Policy == nil {
+			concurrent := &Service{options: service.options}
+			concurrent.options.SubmitOperation, concurrent.options.NewPlacement = submit, custody.NewPlacementSource().NewPlacement
+			seen, err = concurrent.UpdateTenant(ctx, update)
+			require.NoError(t, err)
+		}
+		return submit(ctx, id, operation)
+	}
+	_, err := service.UpdateTenant(t.Context(), update)
+	require.NoError(t, err)
+	_, err = service.UpdateTenant(t.Context(), custody.TenantUpdate{TenantName: "acme", ReleasedHolds: []string{"case"}, SeenRevision: seen.Policy.GetRevision()})
+	require.ErrorContains(t, err, "on which the release is based")
 }
