@@ -93,7 +93,7 @@ func newS3Client(credentialsFile string) (*minio.Client, error) {
 		Creds:      miniocredentials.NewStaticV4(credentials.AccessKeyID, credentials.SecretAccessKey, ""),
 		Secure:     isSecure,
 		Region:     cmp.Or(credentials.Region, defaultRegion),
-		Transport:  transport,
+		Transport:  writeTrackingTransport{transport},
 		MaxRetries: maxS3AttemptCount,
 	})
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,9 +129,17 @@ func (c *envelopeCopier) storeBundle(ctx context.Context, site ids.Site, entry *
 		return bundle.Name{}, err
 	}
 	last := record.GetLastStep()
+	var lockErr error
 	source := bundle.Source{
-		Header:     bundle.Header{EnvelopeKey: entry.Key, Version: last.Version, StepHash: ids.Hash(last.Hash), Record: encoded},
-		IsExternal: func(root bundle.Content) bool { return c.lock.lock.ExcludesPrune() && c.sharing.isShared(record, root) },
+		Header: bundle.Header{EnvelopeKey: entry.Key, Version: last.Version, StepHash: ids.Hash(last.Hash), Record: encoded},
+		IsExternal: func(root bundle.Content) bool {
+			if !c.sharing.isShared(record, root) {
+				return false
+			}
+			mayBeLost, err := c.lock.lock.MayLoseRoot(ctx, ids.NewFileKey(entry.Key.GetTenant(), root.Hash))
+			lockErr = cmp.Or(lockErr, err)
+			return !mayBeLost
+		},
 		Open: func(ctx context.Context, file bundle.Content) (io.ReadCloser, error) {
 			return c.Cluster.OpenFile(ctx, site, entry.Key, file.Hash)
 		},
@@ -143,6 +152,9 @@ func (c *envelopeCopier) storeBundle(ctx context.Context, site ids.Site, entry *
 		return bundle.Name{}, err
 	}
 	defer built.Close()
+	if lockErr != nil {
+		return bundle.Name{}, lockErr
+	}
 	for _, root := range repository.ListSharedRoots(entry.Key.GetTenant(), built.Files) {
 		if err := c.storeSharedRoot(ctx, site, entry.Key, root); err != nil {
 			return bundle.Name{}, fmt.Errorf("file %s: %w", root.Key.GetHash(), err)

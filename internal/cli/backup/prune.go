@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -72,7 +73,7 @@ func (p *pruner) runPrune(ctx context.Context, retention time.Duration) error {
 			return p.pruneEntry(ctx, entry, now.Add(-retention))
 		})
 	}
-	for _, step := range []func(context.Context) error{p.runDeletions, p.pruneHolds, p.pruneRoots, p.runDeletions} {
+	for _, step := range []func(context.Context) error{p.runDeletions, p.pruneHolds, p.pruneRoots, p.runDeletions, p.Repository.DeleteExpiredRootDeletions} {
 		if err == nil {
 			err = step(ctx)
 		}
@@ -249,11 +250,14 @@ func (p *pruner) runDeletions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var deletions errgroup.Group
-	deletions.SetLimit(p.Concurrency)
-	for _, deletion := range p.deletions {
-		deletions.Go(func() error { return deletion(ctx) })
-	}
+	err = p.Repository.RunRootDeletions(ctx, slices.Collect(maps.Keys(p.queuedRoots)), func(ctx context.Context) error {
+		var deletions errgroup.Group
+		deletions.SetLimit(p.Concurrency)
+		for _, deletion := range p.deletions {
+			deletions.Go(func() error { return deletion(ctx) })
+		}
+		return deletions.Wait()
+	})
 	p.deletions = nil
-	return cmp.Or(deletions.Wait(), lock.Release(ctx))
+	return cmp.Or(err, lock.Release(ctx))
 }

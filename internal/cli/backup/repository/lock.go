@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/syncutil"
 )
 
 // A process writes its lock and then lists the others, so of two concurrent processes at least one sees the other.
@@ -31,6 +33,10 @@ type Lock struct {
 	objectKey  string
 	// bypassedKey names the exclusive lock beside which LockSharedOrBypass has taken this one.
 	bypassedKey string
+
+	mutex syncutil.ChannelMutex
+	// deletedRoots is nil until MayLoseRoot has read it. No prune adds to it during a shared lock.
+	deletedRoots map[ids.FileKey]bool
 }
 
 // detachContext returns a context for requests that outlasts the end of ctx by up to lockRequestTimeout.
@@ -179,9 +185,6 @@ func (r *Repository) LockSharedOrBypass(ctx context.Context, timeout time.Durati
 	}
 	return lock, err
 }
-
-// ExcludesPrune is false for a lock beside an exclusive one. That prune may only be paused, and can then delete any shared root that no bundle needed at its start.
-func (l *Lock) ExcludesPrune() bool { return l.bypassedKey == "" }
 
 // NeedsRenewal reports whether the holder of a shared lock must release it, because a prune waits or the bypassed one has ended.
 func (l *Lock) NeedsRenewal(ctx context.Context) (bool, error) {

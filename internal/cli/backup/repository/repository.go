@@ -120,7 +120,7 @@ func (r *Repository) readBytes(ctx context.Context, objectKey string, decode fun
 	})
 }
 
-var validObjectKey = regexp.MustCompile(`^(repository\.json|source|checkpoint|unfinished-run|concurrent-runs|checkpoint-pins/\w+|locks/(shared|exclusive)-\w+|seal-keys/[0-9a-f]{64}|inventory/\w+/\w{26,}|` +
+var validObjectKey = regexp.MustCompile(`^(repository\.json|source|checkpoint|unfinished-run|concurrent-runs|(checkpoint-pins|root-deletions)/\w+|locks/(shared|exclusive)-\w+|seal-keys/[0-9a-f]{64}|inventory/\w+/\w{26,}|` +
 	`envelopes/\d+/[0-9a-f]{66}/(tombstone|pruned|\d+(-[0-9a-f]{64}){2}(\.open)?(\.superseded)?)|policies/[0-9a-f]{66}/\d+-\w+|` +
 	`roots/[0-9a-f]{2}/[0-9a-f]+/(content|references/[0-9a-f]{66}))$`)
 

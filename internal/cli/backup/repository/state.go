@@ -153,9 +153,9 @@ func (r *Repository) ReadCheckpoint(ctx context.Context, source Source) (*Checkp
 // PutCheckpoint sets checkpoint.ID.
 func (r *Repository) PutCheckpoint(ctx context.Context, checkpoint *Checkpoint) error {
 	checkpoint.ID, checkpoint.FormatVersion, checkpoint.RepositoryID = rand.Text(), formatVersion, r.id
-	var requestCount atomic.Int32
-	err := r.putJSON(objectstore.CountRequests(ctx, &requestCount), checkpointKey, checkpoint)
-	if count := requestCount.Load(); count > 1 || count == 1 && err != nil {
+	var hasFailedWrite atomic.Bool
+	err := r.putJSON(objectstore.TrackFailedWrites(ctx, &hasFailedWrite), checkpointKey, checkpoint)
+	if hasFailedWrite.Load() {
 		return cmp.Or(err, r.addCheckpointPin(ctx, checkpoint))
 	}
 	return err

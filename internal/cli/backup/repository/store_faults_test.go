@@ -146,3 +146,36 @@ func TestLateCheckpointWriteFindsItsSegments(t *testing.T) {
 		require.True(t, IsMissingObject(r.verifyName(ctx, objectKey)), objectKey)
 	}
 }
+
+// The library repeats the request, so the deletion succeeds, although the store may still apply the first one.
+func TestRepeatedDeletionOfRootIsRecordedUntilItExpires(t *testing.T) {
+	var failsDeletion atomic.Bool
+	store, key := createBehindProxy(t, func(writer http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		if request.Method != http.MethodDelete || !failsDeletion.Swap(false) {
+			return false
+		}
+		writer.WriteHeader(http.StatusGatewayTimeout)
+		return true
+	})
+	ctx := t.Context()
+	r, err := Open(ctx, store, key)
+	require.NoError(t, err)
+	mayLoseRoot := func(root ids.FileKey) bool {
+		mayBeLost, err := (&Lock{repository: r}).MayLoseRoot(ctx, root)
+		require.NoError(t, err)
+		return mayBeLost
+	}
+	for root, isRepeated := range map[ids.FileKey]bool{{1}: false, {2}: true} {
+		require.NoError(t, r.PutRootReference(ctx, root, ids.EnvelopeKey{}))
+		failsDeletion.Store(isRepeated)
+		require.NoError(t, r.RunRootDeletions(ctx, []ids.FileKey{root}, func(ctx context.Context) error { return r.DeleteRoot(ctx, root) }))
+		require.NoError(t, r.DeleteExpiredRootDeletions(ctx))
+		require.Equal(t, isRepeated, mayLoseRoot(root))
+	}
+	objectKey, err := r.findFirstKey(ctx, rootDeletionsPrefix, "")
+	require.NoError(t, err)
+	require.NoError(t, r.putJSON(ctx, objectKey, rootDeletion{time.Now().Add(-time.Second), ids.JoinFileKeys([]ids.FileKey{{2}})}))
+	require.False(t, mayLoseRoot(ids.FileKey{2}))
+	require.NoError(t, r.DeleteExpiredRootDeletions(ctx))
+	require.True(t, IsMissingObject(r.verifyName(ctx, objectKey)))
+}
