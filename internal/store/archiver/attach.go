@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -104,7 +105,12 @@ func (s *Service) attachArchive(ctx context.Context, plan attachPlan) error {
 	}
 	proposed := archive.Attachment
 	proposed.ID, proposed.Generation = found.ID, found.Generation
-	endpoints, err := s.probeStore(ctx, archive.Store, proposed, plan.needsProbe || plan.isMove(found))
+	writesObjects := plan.needsProbe || plan.isMove(found)
+	endpoints, err := s.probeStore(ctx, archive.Store, proposed, writesObjects)
+	if err == nil && !writesObjects && slices.ContainsFunc(endpoints, plan.isNewEndpoint) {
+		// A copy has the same identity, so only a written object shows that the endpoint names this store.
+		endpoints, err = s.probeStore(ctx, archive.Store, proposed, true)
+	}
 	if err != nil {
 		return err
 	}

@@ -44,6 +44,11 @@ func (p *attachPlan) isMove(found sitearchive.Identity) bool {
 		sitearchive.IsOtherEndpoint(previous.Endpoint, p.next.Endpoint))
 }
 
+// isNewEndpoint takes the endpoint of a node, which is empty if that has not answered.
+func (p *attachPlan) isNewEndpoint(endpoint string) bool {
+	return endpoint != "" && sitearchive.IsOtherEndpoint(p.previous.GetEndpoint(), endpoint)
+}
+
 // selectIdentity sets the identity in p.next, and the checks that follow a move. found is zero for a store without an identity.
 func (p *attachPlan) selectIdentity(found sitearchive.Identity) error {
 	next, former, isMove := p.next, p.former, p.isMove(found)
