@@ -184,6 +184,7 @@ func (s *bulkSend) readResults(response *http.Response) (err error) {
 		case s.rows.states[*line.Row] == rowHandled:
 		case line.Error != nil && line.Error.Retryable:
 			s.rows.states[*line.Row] = rowMissing
+			s.call.outcome.recordForwarding(site, line.Error)
 			if line.Error.Reason == reasonKeyInDoubt && line.Error.isDefinite() {
 				absentRows[*line.Row] = true
 			}

@@ -136,3 +136,25 @@ func TestTransportReplayOfAnActionHasAnUnknownOutcome(t *testing.T) {
 	_, err = api.ApplyAction(t.Context(), "e1", viewRequest)
 	require.True(t, HasCode(err, CodeInvalidTransition) && hasUnknownOutcome(err), err)
 }
+
+func TestRepeatOfAForwardedRowNamesTheSiteThatMayApplyIt(t *testing.T) {
+	b1 := startNode(t, func(index int, writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set(nodeHeaderName, "b1")
+		for rowIndex, member := range []string{"not_applied_here", "not_applied"} {
+			if index == 0 {
+				fmt.Fprintf(writer, `{"row":%d,"error":{"status":503,"code":"unavailable","reason":"key_in_doubt","retryable":true,%q:true}}`+"\n", rowIndex, member)
+			} else {
+				fmt.Fprintf(writer, "{\"row\":%d,%s}\n", rowIndex, formatReceipt("e1", 1))
+			}
+		}
+	})
+	a1 := startNode(t, func(_ int, writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprint(writer, `{"code":"unavailable","retryable":true,"not_applied":true}`)
+	})
+	api, err := newTestClient(t, Options{StrictRepeats: StrictAfterUnknownOutcome}, []string{a1.URL}, []string{b1.URL}).PreferSite("b")
+	require.NoError(t, err)
+	require.NoError(t, api.SendBulk(t.Context(), BulkRequest{Rows: make([]BulkRow, 2)}, func(BulkResult) error { return nil }))
+	require.Equal(t, "a;strict", b1.getRequests()[1].Header.Get(triedSiteHeaderName))
+	require.Empty(t, a1.getRequests()[0].Header.Get(otherSiteHeaderName), "site a would refuse the rows for the whole cut")
+}

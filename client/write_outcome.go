@@ -34,6 +34,7 @@ func parseTenant(token string) string {
 
 // attemptSite is the destination of an attempt.
 type attemptSite struct {
+	// pool is nil for the site to which another has forwarded the attempt.
 	pool *sitePool
 	// answeringName is the site of the node that has answered, or empty.
 	answeringName string
@@ -59,11 +60,20 @@ func (o *writeOutcome) recordFailure(site attemptSite, err error) {
 		o.unconfirmedAttempt = problem
 	}
 	if isProblem && !isCallbackError(err) && problem.isDefinite() {
-		o.isUnknown = o.isUnknown || problem.IsNotAppliedHere || problem.Reason == reasonKeyInDoubt
+		o.recordForwarding(site, problem)
+		o.isUnknown = o.isUnknown || problem.Reason == reasonKeyInDoubt
 		return
 	}
 	o.isUnknown = true
 	o.addSite(site)
+}
+
+// recordForwarding adds the peer of site if problem says that the peer may apply the attempt.
+func (o *writeOutcome) recordForwarding(site attemptSite, problem *Problem) {
+	if problem.IsNotAppliedHere {
+		o.isUnknown = true
+		o.addSite(attemptSite{answeringName: map[string]string{"a": "b", "b": "a"}[site.answeringName]})
+	}
 }
 
 func (o *writeOutcome) addReceiptSite(site attemptSite) {
@@ -98,7 +108,7 @@ func (o *writeOutcome) listReportedSites() []attemptSite {
 }
 
 func (o *writeOutcome) includesOtherSite(site *sitePool) bool {
-	return slices.ContainsFunc(o.listReportedSites(), func(attempted attemptSite) bool { return attempted.pool != site })
+	return slices.ContainsFunc(o.listReportedSites(), func(attempted attemptSite) bool { return attempted.pool != nil && attempted.pool != site })
 }
 
 // formatTriedSites returns the list of sites for triedSiteHeaderName.
