@@ -181,3 +181,37 @@ func TestSiteDeliversMirroredCreatesBehindAnUndecidedStepInAOneWayCut(t *testing
 		consumer.requireCompleteFeed(t)
 	}, useOneShard)
 }
+
+func TestCursorSkipsTheRecoveredStepsOfTwoLostGroups(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		consumer := &feedConsumer{scenario: s}
+		var envelopeIDs []string
+		for lossIndex := range 2 {
+			id := s.CreateEnvelope("a")
+			envelopeIDs = append(envelopeIDs, id)
+			s.InjectFaults("kill b")
+			s.ViewEnvelope("a", id)
+			require.NoError(t, consumer.readToEnd(t, "a"))
+			s.InjectFaults("kill a")
+			if lossIndex == 0 {
+				s.InjectFaults("snapshot a1")
+			}
+			s.InjectFaults("wipe a", "start a", "start b")
+			time.Sleep(unaidedRecoveryTimeout)
+			s.WaitUntil("site a is recovered", func() error { return recoverSiteA(t, s, false, true) })
+			s.WaitUntilHealthy()
+			require.NoError(t, consumer.readToEnd(t, "b"))
+		}
+		s.InjectFaults("kill a1", "rollback a1", "start a1")
+		time.Sleep(unaidedRecoveryTimeout)
+		require.Equal(t, 2, s.WaitForSuccess("a", s.NewRead(envelopeIDs[0])).Result.Version)
+		require.NoError(t, consumer.readToEnd(t, "a"))
+		var versions []int
+		for _, event := range consumer.events {
+			if event.EnvelopeID == envelopeIDs[0] {
+				versions = append(versions, event.Version)
+			}
+		}
+		require.Equal(t, []int{1, 2}, versions)
+	}, useOneShard)
+}

@@ -16,9 +16,14 @@ func (r *FeedRanges) FindRange(kind FeedRangeKind, site ids.Site) *FeedRange {
 	return nil
 }
 
-// replaceRange returns a copy in which added replaces the range of its kind and log. An empty one only removes that.
+// Replaces reports whether a cursor cannot have both ranges. It has one of each kind per log, except a lost range for each loss.
+func (r *FeedRange) Replaces(known *FeedRange) bool {
+	return known.Kind == r.Kind && known.Site == r.Site && (r.Kind != FeedRangeKind_FEED_RANGE_KIND_LOST || known.LastPosition == r.LastPosition)
+}
+
+// replaceRange returns a copy with added, and without the range that added replaces. An empty one only removes that.
 func (r *FeedRanges) replaceRange(added *FeedRange) *FeedRanges {
-	ranges := slices.DeleteFunc(slices.Clone(r.GetRanges()), func(known *FeedRange) bool { return known.Kind == added.Kind && known.Site == added.Site })
+	ranges := slices.DeleteFunc(slices.Clone(r.GetRanges()), added.Replaces)
 	if added.FirstPosition <= added.LastPosition {
 		ranges = append(ranges, added)
 	}

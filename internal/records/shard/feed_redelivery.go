@@ -22,13 +22,24 @@ func (p *feedPager) recordLostRange(site ids.Site) {
 	}
 }
 
+// findLostRange returns the lost range that has the original position of row, or nil.
+func (p *feedPager) findLostRange(row *FeedRow) *FeedRange {
+	for _, lost := range p.ranges.GetRanges() {
+		if lost.Kind == FeedRangeKind_FEED_RANGE_KIND_LOST && lost.Site == row.OriginalSite && lost.containsPosition(row.OriginalPosition) &&
+			crosssite.AreOfSameGroup(row.OriginalPosition, lost.LastPosition) {
+			return lost
+		}
+	}
+	return nil
+}
+
 // findEarlierDelivery reports whether the cursor may have delivered event at its original position, and whether that is certain.
 // The position alone is no proof, because a deposed leader's disk can have another entry there. Such an entry is
 // not known to be committed, and an election separates it from the cursor's last event.
 func (p *feedPager) findEarlierDelivery(event *FeedEvent) (isPossible, isCertain bool) {
 	row := event.Row
-	lost := p.ranges.FindRange(FeedRangeKind_FEED_RANGE_KIND_LOST, ids.Site(row.OriginalSite))
-	if event.isPurge() || !lost.containsPosition(row.OriginalPosition) || !crosssite.AreOfSameGroup(row.OriginalPosition, lost.LastPosition) {
+	lost := p.findLostRange(row)
+	if event.isPurge() || lost == nil {
 		return false, false
 	}
 	key := joinEnvelopeKey(p.tenant, row.EnvelopeSuffix)

@@ -2,6 +2,7 @@ package query
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/records/shard"
@@ -58,7 +59,7 @@ func (c feedCursor) decodeRanges(payload []byte) []byte {
 			Kind: shard.FeedRangeKind(fields[0] % (1 << rangeShardShift) >> rangeKindShift), Site: uint32(fields[0] & rangeSiteBit), ExcludesCreates: fields[0]&rangeExcludesCreatesBit != 0,
 			FirstPosition: firstPosition, LastPosition: firstPosition + fields[3], LastTimeUnixMicro: int64(fields[4] * cursorTimeUnit),
 		}
-		if firstPosition == 0 || decoded.LastPosition < firstPosition || c.ranges[id].FindRange(decoded.Kind, ids.Site(decoded.Site)) != nil {
+		if firstPosition == 0 || decoded.LastPosition < firstPosition || slices.ContainsFunc(c.ranges[id].GetRanges(), decoded.Replaces) {
 			return nil
 		}
 		c.ranges[id] = &shard.FeedRanges{Ranges: append(c.ranges[id].GetRanges(), decoded)}
