@@ -36,6 +36,8 @@ var ErrNotInArchive = errors.New("the bundle of the file is missing or damaged")
 type Archive interface {
 	// IsAttached does not block. If it is false, this site has evicted no file.
 	IsAttached() bool
+	// IsAwaited reports whether the site owes files, and has not attached the archive that it had before its rebuild.
+	IsAwaited() bool
 	// FindFiles returns one element per key, which is nil if no locator has the file. With an error, a nil element is uncertain.
 	// hint is an envelope that probably lists the files, or the zero value. FindFiles sends no request to the object store.
 	FindFiles(ctx context.Context, hint ids.EnvelopeKey, keys []ids.FileKey) ([]ArchivedFile, error)
@@ -53,6 +55,13 @@ type ArchivedFile interface {
 func (e *environment) hasArchive() bool {
 	return e.options.Archive != nil && e.options.Archive.IsAttached()
 }
+
+func (e *environment) awaitsArchive() bool {
+	return e.options.Archive != nil && e.options.Archive.IsAwaited()
+}
+
+// mayHaveBundles is true if a miss in the hot tier does not prove that this site lacks a file.
+func (e *environment) mayHaveBundles() bool { return e.hasArchive() || e.awaitsArchive() }
 
 func (e *environment) findArchivedFiles(ctx context.Context, hint ids.EnvelopeKey, keys []ids.FileKey) ([]ArchivedFile, error) {
 	if len(keys) == 0 || !e.hasArchive() {
@@ -103,7 +112,7 @@ func (e *environment) readMissesFromArchive(ctx context.Context, hint ids.Envelo
 	for index, read := range misses {
 		switch file, hotAnswer := files[index], read.answer; {
 		case file == nil:
-			if err != nil && hotAnswer == answerAbsent {
+			if hotAnswer == answerAbsent && (err != nil || e.awaitsArchive()) {
 				read.answer = answerArchiveFailed
 			}
 		case byteCount > transfer.MaxExportSize/4:
@@ -123,7 +132,7 @@ func (e *environment) readMissesFromArchive(ctx context.Context, hint ids.Envelo
 
 // readForPeer answers a read of the peer site. Only one that asks for the archive waits for it.
 func (c *QuorumClient) readForPeer(ctx context.Context, channel transport.Channel, reads []*chunkRead) {
-	if c.readFromSite(ctx, channel, reads); !c.hasArchive() {
+	if c.readFromSite(ctx, channel, reads); !c.mayHaveBundles() {
 		return
 	}
 	if hint := getArchiveHint(reads); hint != nil {

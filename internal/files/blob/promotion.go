@@ -49,7 +49,7 @@ func (r *Resolver) StartPromotions(keys []ids.FileKey) {
 
 // promoteFile continues the flight of a fetch after miss.
 func (p *PeerReplicator) promoteFile(ctx context.Context, key ids.FileKey, state *flight, miss *hotMissError) error {
-	if miss.peerAnswer != answerNotHot && !p.hasArchive() {
+	if miss.peerAnswer != answerNotHot && !p.mayHaveBundles() {
 		return miss.error
 	}
 	if err := state.acquireBudget(ctx, p.promotionSlots, 1); err != nil {

@@ -13,6 +13,11 @@ type fileArchive struct{ node *node }
 
 func (a fileArchive) IsAttached() bool { return a.node.siteMap.GetMap().GetArchive() != nil }
 
+// IsAwaited reads the archiver only once the coordinator, which is created after it, is published.
+func (a fileArchive) IsAwaited() bool {
+	return a.node.coordinator.Load() != nil && a.node.archiver.AwaitsOwedFiles()
+}
+
 func (a fileArchive) FindFiles(ctx context.Context, hint ids.EnvelopeKey, keys []ids.FileKey) ([]blob.ArchivedFile, error) {
 	if store := a.node.coordinator.Load(); store != nil {
 		return store.FindArchivedFiles(ctx, hint, keys)

@@ -92,6 +92,8 @@ type Service struct {
 	recordMemory *admission.BackgroundShare
 	// checkedStore is the latest store whose identity was checked, or nil.
 	checkedStore atomic.Pointer[sitearchive.Attachment]
+	// awaitedCheck is the latest result of AwaitsOwedFiles, or nil.
+	awaitedCheck atomic.Pointer[awaitedCheck]
 	// locatorLocks, by shard, keep the archiving and the drain from copying one envelope twice.
 	locatorLocks []*semaphore.Weighted
 	// unrepairableCounts, by shard, has the damaged bundles for which the latest pass over the due rows has found no source.

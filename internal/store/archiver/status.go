@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/archive/sitearchive"
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/archiveapi"
 	"serafin.example/store/internal/records/shard"
 )
@@ -43,6 +44,27 @@ func (s *Service) GetNodeView() archiveapi.NodeView {
 		})
 	}
 	return view
+}
+
+type awaitedCheck struct {
+	time      time.Time
+	isAwaited bool
+}
+
+// AwaitsOwedFiles reports whether a shard with a replica on this node owes files that an awaited archive may hold. The result is up to pollInterval old.
+func (s *Service) AwaitsOwedFiles() bool {
+	if check := s.awaitedCheck.Load(); check != nil && time.Since(check.time) < pollInterval {
+		return check.isAwaited
+	}
+	check, attached := &awaitedCheck{time: time.Now()}, getIdentity(s.options.Archives.GetAttachment())
+	for id := range ids.Shard(s.options.ShardCount) {
+		_ = s.options.Shards.PeekShard(id, func(rows shard.Reader) { // It fails without a replica.
+			header := shard.ReadHeader(rows)
+			check.isAwaited = check.isAwaited || header.GetOwed().GetRecordCount() > 0 && header.FindAwaitedArchiveID(attached) != 0
+		})
+	}
+	s.awaitedCheck.Store(check)
+	return check.isAwaited
 }
 
 func readShardStatus(rows shard.Reader, attachment sitearchive.Attachment, now time.Time) *archiveapi.Status {
