@@ -11,6 +11,11 @@ func (e *operationEvaluator) isAbandonable(o *operation) bool {
 	return o.Request.IsImport() || o.isForwarded && !e.protocol.WinsTieBreak()
 }
 
+// mustAbandonCreates is the replicated form of hasUnconfirmedAbandonableCreates. Below cluster version 6 it knows only the imports.
+func (m *machine) mustAbandonCreates() bool {
+	return m.header.AbandonableCreatePosition > m.header.Protocol.ConfirmedPosition || m.hasUnconfirmedImport()
+}
+
 // hasUnconfirmedAbandonableCreates knows only the creates of this leader.
 func (e *operationEvaluator) hasUnconfirmedAbandonableCreates() bool {
 	turn := e.createTurn
@@ -55,7 +60,7 @@ func (e *operationEvaluator) removeHeldCreates() (held []*operation) {
 			return false
 		}
 		if e.createTurn == nil {
-			e.createTurn = &createTurn{isAbandonable: !e.protocol.IsDetached && e.machine.hasUnconfirmedImport(), lastPosition: e.protocol.LogPosition}
+			e.createTurn = &createTurn{isAbandonable: !e.protocol.IsDetached && e.machine.mustAbandonCreates(), lastPosition: e.protocol.LogPosition}
 		}
 		turn := e.createTurn
 		if isFirst && turn.commandCount == 0 && turn.lastPosition <= e.peer.confirmedPosition {

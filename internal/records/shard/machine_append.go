@@ -157,6 +157,9 @@ func (m *machine) appendStep(target *history, requested *Append, step *envelope.
 	entry.Step = mustEncode(stored)
 	if !target.exists() {
 		m.markWithdrawable(entry)
+		if m.header.AbandonableCreatePosition = 0; requested.IsAbandonable && entry.IsWithdrawable {
+			m.header.AbandonableCreatePosition = stored.Position
+		}
 	}
 	m.mustWriteStep(target, stored, entry.Step)
 	m.writeEntry(entry)

@@ -70,13 +70,24 @@ func TestForwardedRowHasOneEnvelopeAfterTheIsolationOfSiteA(t *testing.T) {
 	checkIsolationOfReceiver(t, ids.SiteA, forwardedAppendDelay)
 }
 
+func TestForwardedRowHasOneEnvelopeAfterAnElectionAtTheIsolatedSiteB(t *testing.T) {
+	sweepCutDelays(t, ids.SiteB, func(t *testing.T, receiver ids.Site, cutDelay time.Duration) {
+		checkIsolationWithFault(t, receiver, cutDelay, func(isolated *site) { isolated.group.startElection(0) })
+	})
+}
+
 func checkIsolationOfReceiver(t *testing.T, receiver ids.Site, cutDelay time.Duration) {
+	checkIsolationWithFault(t, receiver, cutDelay, func(*site) {})
+}
+
+func checkIsolationWithFault(t *testing.T, receiver ids.Site, cutDelay time.Duration, injectFault func(isolated *site)) {
 	runScript(t, func(t *testing.T, w scriptedWorld) {
 		survivor, isolated, row := w.sites[receiver.GetPeer()], w.sites[receiver], w.newBulkRow()
 		w.startCreate(survivor, row, isolated.id)
 		w.advanceTime(cutDelay)
 		cutLink(isolated, time.Hour)
 		isolated.witnessCutEndTime = w.now + time.Hour
+		injectFault(isolated)
 		local := w.workload.newCreateWithoutFiles()
 		local.request.IdempotencyKey = "local key"
 		require.NotNil(t, w.awaitResult(w.workload.sendWrite(isolated, local)).Receipt)
