@@ -28,6 +28,7 @@ type environment struct {
 	starvation     pacing.StarvationDetector
 	stalls         stallGuard
 	transferClaims transferClaimTable
+	repairedCopies repairedCopyTable
 	// pendingUploads has the files of this node's uploads that may lack their third holder.
 	pendingUploads waiterTable
 

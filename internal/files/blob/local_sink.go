@@ -16,6 +16,7 @@ type localSink struct {
 	writeHeader
 	// uploadTime is zero for the time of the commit.
 	uploadTime time.Time
+	isRepair   bool
 	pending    iobuffer.Sequence
 	// writer is nil until the file exceeds one chunk.
 	writer *pack.Writer
@@ -43,13 +44,16 @@ func (l *localSink) writeChunk(length int) error {
 
 func (l *localSink) Commit(ctx context.Context, last iobuffer.Shared, done func([]byte, error)) {
 	defer l.Abort()
+	reportResult := func(isNew bool, err error) {
+		done(encodeWriteResult(l.local.repairedCopies.recordWrite(l.key, isNew, l.isRepair), err))
+	}
 	err := l.WriteSegment(ctx, last)
 	if err == nil && l.writer == nil {
 		file := l.pending
 		l.pending = iobuffer.Sequence{}
 		l.local.putLocalParts(l.key, file.GetSlices(), l.stamp, l.uploadTime, func(isNew bool, err error) {
 			file.Release()
-			done(encodeWriteResult(isNew, err))
+			reportResult(isNew, err)
 		})
 		return
 	}
@@ -64,7 +68,7 @@ func (l *localSink) Commit(ctx context.Context, last iobuffer.Shared, done func(
 	if err == nil {
 		err = l.local.checkPlacement(l.key, l.stamp, l.local.recordArrival(l.key, l.stamp))
 	}
-	done(encodeWriteResult(isNew, err))
+	reportResult(isNew, err)
 }
 
 func (l *localSink) Abort() {
