@@ -9,9 +9,10 @@
 **Fix.** A `Detach` of site b abandons forwarded creates, so they need a grant or are voided. Like [imports](import-abandons-other-creates.md), they take turns with the creates that a `Detach` keeps.
 
 **What remains.** Site a keeps forwarded creates, as in release 0.3. If it loses site b and the witness, the rows in flight from site b get two envelopes, which the feed reports.
-A leader of site b that is elected between the append and the `Detach` also keeps them, because it does not know which were forwarded. That comes from reading. Both are cases of [AV3](paused-site-keeps-create.md).
+That is a case of [AV3](paused-site-keeps-create.md). The same after an election at site b was [PF7](election-keeps-forwarded-create.md).
 
 **What failed.** The first fix applied to both sites, and [stopped creates in a cut](forwarded-create-is-refused.md) that release 0.3 accepted.
+By reading, site a cannot abandon them and keep one when its client returns: a one-way cut shows the abandonment to site b, which then creates the key, so that decision must be final.
 
 **Cost.** In a link cut in which site b has no grant, both sites refuse the creates in flight that site a has forwarded. That is the rest of TW3. Forwarded and other creates of one shard wait up to two round trips for each other at site b.
 

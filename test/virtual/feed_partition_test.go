@@ -3,6 +3,7 @@ package virtual
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 )
 
@@ -213,5 +215,27 @@ func TestCursorSkipsTheRecoveredStepsOfTwoLostGroups(t *testing.T) {
 			}
 		}
 		require.Equal(t, []int{1, 2}, versions)
+	}, useOneShard)
+}
+
+func TestSiteDeliversAcknowledgedCreatesBehindAnEnvelopeWithAnUndecidedPurge(t *testing.T) {
+	knownbug.ExpectFailure(t, "PF9", "the feed lacks the acknowledged create")
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		purgedIDs, consumer := make([]string, 20), &feedConsumer{scenario: s}
+		for index := range purgedIDs {
+			purgedIDs[index] = s.CreateEnvelope("b")
+			s.WaitForSuccess("b", s.NewAction(purgedIDs[index], client.StepVoid))
+		}
+		id := s.CreateEnvelope("b")
+		s.InjectFaults("kill witness")
+		var purges sync.WaitGroup
+		for _, purgedID := range purgedIDs { // The cut finds a purge in each of its phases.
+			purges.Go(func() { s.SendOnce("b", s.NewPurge(purgedID)) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.InjectFaults("cut b a --one-way")
+		purges.Wait()
+		err := consumer.readToEnd(t, "b")
+		require.True(t, consumer.hasEvent(id), "the feed lacks the acknowledged create: %v", err)
 	}, useOneShard)
 }
