@@ -12,7 +12,7 @@
 That is a case of [AV3](paused-site-keeps-create.md). The same after an election at site b was [PF7](election-keeps-forwarded-create.md).
 
 **What failed.** The first fix applied to both sites, and [stopped creates in a cut](forwarded-create-is-refused.md) that release 0.3 accepted.
-By reading, site a cannot abandon them and keep one when its client returns: a one-way cut shows the abandonment to site b, which then creates the key, so that decision must be final.
+By reading, site a cannot abandon them and keep one when its client returns: it reports the abandonment to site b in a one-way cut, and the rules of both sites take that report as final.
 
 **Cost.** In a link cut in which site b has no grant, both sites refuse the creates in flight that site a has forwarded. That is the rest of TW3. Forwarded and other creates of one shard wait up to two round trips for each other at site b.
 
