@@ -93,3 +93,24 @@ func TestPurgeGetsNoDisputedTime(t *testing.T) {
 		})
 	}
 }
+
+func TestPurgeOfForkGetsNoDisputedTime(t *testing.T) {
+	p := newDisputedPair(t)
+	for stepIndex := range lifecycleLength {
+		require.NotNil(t, p.submitCall(ids.SiteA, encodeWriteCall(newLifecycleAppend(0, stepIndex)))[0].Receipt)
+	}
+	key, trueTime := p.getEnvelope().key, p.now.Add(time.Hour)
+	submitMerge := func(request *MergeRequest) {
+		operation := &Operation{Kind: OperationKind_OPERATION_KIND_MERGE, EnvelopeKey: key[:], MergeRequest: request}
+		p.submitCall(ids.SiteA, mustEncode(&Call{Operations: &Operations{TimeoutMilliseconds: 60_000, Operations: []*Operation{operation}}}))
+	}
+	submitMerge(&MergeRequest{Action: MergeAction_MERGE_ACTION_FORK, Steps: [][]byte{mustEncode(newTombstone(nil, ids.SiteA, 0))}})
+	p.lead = time.Hour
+	submitMerge(&MergeRequest{Action: MergeAction_MERGE_ACTION_RESOLVE})
+	require.False(t, p.getEnvelope().isPurgeOrdered())
+	p.now = trueTime
+	p.endDispute()
+	purges, _ := scanChanges(p.groups[ids.SiteA].replicas[0].machine.storage, nil, [2]uint64{}, true)
+	require.Len(t, purges, 1)
+	require.Equal(t, trueTime.UnixMicro(), purges[0].Tombstone.PurgeTimeUnixMicro)
+}

@@ -125,10 +125,17 @@ func (e mergeOperation) evaluateResolution(target *history) {
 		evaluator.operations.failOperation(o, problem.Errorf(problem.InvalidTransition, "envelope %s has no open fork", o.key.GetID()))
 	case isForked && !isBranch:
 		evaluator.operations.failOperation(o, problem.Errorf(problem.InvalidTransition, "no branch of envelope %s ends with step %x", o.key.GetID(), lastHash))
+	case isForked && len(lastHash) == 0 && !evaluator.hasUndisputedTime():
+		evaluator.operations.parkOperation(o)
 	case isForked && len(lastHash) == 0 && evaluator.rejectRetainedPurge(o, target):
 	default:
 		e.proposeRequest(func() { evaluator.operations.parkOperation(o) })
 	}
+}
+
+func (e *operationEvaluator) hasUndisputedTime() bool {
+	_, isCertain := e.readStepTime()
+	return isCertain && !e.machine.options.Clocks.isTimeDisputed()
 }
 
 // proposeRequest calls onApplied unless the operation has timed out. It first pins the staged files, because a
