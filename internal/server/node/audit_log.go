@@ -10,7 +10,7 @@ import (
 // openAuditLog precedes the node's admission, because operators send commands to a node that waits for it.
 func (n *node) openAuditLog() {
 	n.auditLog = auditlog.Open(auditlog.Options{
-		Node: n.process.Self, ShardCount: n.process.ShardCount, GetTime: n.clock.GuessTime,
+		Node: n.process.Self, ShardCount: n.process.ShardCount, GetTime: n.clock.GuessTime, ReadLatestTime: n.clock.ReadLatestTime,
 		FS: n.environment.FS, SpoolDirectories: []string{n.dataDirectory, n.process.Directory},
 		IsEnabled: func() bool { return n.transport.GetClusterVersion().IsActive(clusterversion.ExtendedRules) },
 		GetStore: func() (storeapi.Store, error) {

@@ -33,6 +33,8 @@ type Options struct {
 	// GetStore fails until the node serves requests.
 	GetStore func() (storeapi.Store, error)
 	GetTime  func() time.Time
+	// ReadLatestTime is the method of clustertime.Clock.
+	ReadLatestTime func() (latest time.Time, isCertain bool)
 	// IsEnabled reports whether the cluster version has an audit log.
 	IsEnabled func() bool
 	// SpoolDirectories each get a copy of the operators' records that do not have two-site durability yet.
@@ -193,6 +195,14 @@ func (l *Log) createEnvelope(ctx context.Context, record Record) (storeapi.Recei
 	store, err := l.GetStore()
 	if err != nil {
 		return storeapi.Receipt{}, err
+	}
+	if record.Time.Sub(l.GetTime()) > maxClockOffset/2 {
+		// One of the two times is wrong, and the index of a list would miss the record. No operation is later than its delivery.
+		latest, isCertain := l.ReadLatestTime()
+		if !isCertain {
+			return storeapi.Receipt{}, problem.Unavailablef(problem.ReasonTimeout, "the time %s of the audit record is after the disputed current time", record.Time.Format(time.RFC3339))
+		}
+		record.Time = latest.UTC().Truncate(time.Microsecond)
 	}
 	return store.CreateEnvelope(ctx, ids.AuditTenant, record.newCreateRequest(), nil, storeapi.WriteOptions{})
 }

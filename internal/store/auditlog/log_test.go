@@ -83,3 +83,48 @@ func TestRefusedRetryKeepsTheUnknownOutcomeOfASharedRecord(t *testing.T) {
 		require.Equal(t, attempt.expected, records.getRecord(entry).Outcome, "attempt %d", index)
 	}
 }
+
+// indexedStore lists the envelopes by the time of their creates.
+type indexedStore struct {
+	storeapi.Store
+	titlesByTime map[time.Time]string
+}
+
+func (s indexedStore) CreateEnvelope(_ context.Context, _ ids.Tenant, request *envelope.Request, _ []storeapi.StagedFile, _ storeapi.WriteOptions) (storeapi.Receipt, error) {
+	s.titlesByTime[time.Now()] = request.Title
+	return storeapi.Receipt{Durability: storeapi.TwoSite}, nil
+}
+
+func (s indexedStore) ListEnvelopes(ctx context.Context, tenant ids.Tenant, query storeapi.ListQuery) (storeapi.ListPage, error) {
+	var listed titleStore
+	for createTime, title := range s.titlesByTime {
+		if query.CreatedFrom == nil || !createTime.Before(*query.CreatedFrom) {
+			listed.titles = append(listed.titles, title)
+		}
+	}
+	return listed.ListEnvelopes(ctx, tenant, query)
+}
+
+// The record is spooled while the clocks of its site are a day ahead.
+func TestRecordFromTheFutureIsListedSinceItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, err := ids.ParseNodeID("a1")
+		require.NoError(t, err)
+		store, disputeEndTime := indexedStore{titlesByTime: map[time.Time]string{}}, time.Now().Add(time.Minute)
+		log := Open(Options{
+			Node: node, ShardCount: 1, GetTime: time.Now, FS: vfs.NewMem(), SpoolDirectories: []string{"/"}, GetStore: func() (storeapi.Store, error) { return store, nil },
+			ReadLatestTime: func() (time.Time, bool) { return time.Now(), time.Now().After(disputeEndTime) },
+		})
+		defer log.Close()
+		entry, _ := log.spool.beginRequest(Record{ID: "A", Node: node, Operation: "site_mode", Outcome: Unknown, Time: time.Now().Add(24 * time.Hour)}, false)
+		log.spool.finishRequest(entry, Unknown)
+		log.deliverEntry(entry)
+		all, err := log.ListRecords(t.Context(), Query{})
+		require.NoError(t, err)
+		require.Len(t, all.Records, 1)
+		recent, err := log.ListRecords(t.Context(), Query{Since: &all.Records[0].Time})
+		require.NoError(t, err)
+		require.Equal(t, all.Records, recent.Records)
+		require.WithinRange(t, all.Records[0].Time, disputeEndTime, time.Now())
+	})
+}
