@@ -16,6 +16,7 @@ const (
 	fieldProcessID
 	fieldIsAfterSuspension
 	fieldIsConfirmed
+	fieldLead
 	fieldCount
 )
 
@@ -25,7 +26,7 @@ const fieldSize = 8
 var allFieldsRequest = []byte{1}
 
 func (r *clockReport) encodeReply() (reply []byte) {
-	fields := [fieldCount]uint64{fieldWall: uint64(r.wall.latest), fieldUptime: uint64(r.uptime.latest), fieldProcessID: r.processID}
+	fields := [fieldCount]uint64{fieldWall: uint64(r.wall.latest), fieldUptime: uint64(r.uptime.latest), fieldProcessID: r.processID, fieldLead: uint64(r.lead)}
 	if r.agreed != nil {
 		fields[fieldAgreed] = uint64(r.agreed.latest)
 	}
@@ -57,7 +58,7 @@ func decodeReply(node ids.NodeID, reply []byte, elapsed time.Duration) *clockRep
 	report := &clockReport{node: node, processID: fields[fieldProcessID], wall: getSample(fieldWall), uptime: getSample(fieldUptime)}
 	if fields[fieldAgreed] != 0 {
 		report.agreed, report.isAfterSuspension = new(getSample(fieldAgreed)), fields[fieldIsAfterSuspension] != 0
-		report.isConfirmed = fields[fieldIsConfirmed] != 0
+		report.isConfirmed, report.lead = fields[fieldIsConfirmed] != 0, time.Duration(fields[fieldLead])
 	}
 	return report
 }

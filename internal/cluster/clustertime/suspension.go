@@ -24,6 +24,8 @@ type clockReport struct {
 	isAfterSuspension bool
 	// isConfirmed means that agreed continues a time which the wall clocks of two locations have shown.
 	isConfirmed bool
+	// lead is by how much the true time may be after agreed, by evidence that a restarted neighbor would lack.
+	lead time.Duration
 }
 
 // baseline is a report, with the time of its round.

@@ -87,6 +87,18 @@ func decideTime(reports []clockReport) (agreed time.Duration, isConfirmed, isDec
 	return agreed, false, isDecided
 }
 
+// findNeighborLead returns the greatest lead that another node of this site reports. Only a confirmed time can dispute a confirmed one.
+func (e *estimate) findNeighborLead(reports []clockReport) (found time.Duration) {
+	for _, report := range reports[1:] {
+		if report.lead > 0 && report.node.GetSite() == reports[0].node.GetSite() && (report.isConfirmed || !e.isConfirmed) {
+			if lead := report.lead + min(report.agreed.latest-e.agreed, 0); lead > tolerance {
+				found = max(found, lead)
+			}
+		}
+	}
+	return found
+}
+
 // findDispute takes the reports of a round, without that of an outvoted witness, and the dispute of the previous round.
 func (e *estimate) findDispute(reports []clockReport, previous dispute) (found dispute) {
 	walls := groupByLocation(reports, clockReport.getWall)

@@ -123,3 +123,33 @@ func TestOnlyAWitnessThatWasNotOutvotedDisputesTheTime(t *testing.T) {
 	f.requireRounds("a1 b1 witness", 0, 0, 0)
 	f.requireRounds("a1 witness", 0, 0, 0)
 }
+
+func TestRestartedNodeTakesTheLeadOfADisputeFromItsNeighbors(t *testing.T) {
+	f := newVoteFixture(t)
+	f.setWallClocks("a1 a2 a3", -day)
+	f.requireRounds("a1 a2 a3 witness", -day, -day, 0)
+	f.requireRounds("a1 a2 a3", -year, -day, 0)
+	for name := range strings.FieldsSeq("a1 a2 a3") {
+		f.restartNodes(name)
+		f.requireRounds("a1 a2 a3", -year, -day, 0)
+	}
+	f.setWallClocks("a1 a2 a3", 0)
+	f.requireRounds("a1 a2 a3 witness", 0, 0, 0)
+}
+
+func TestRestartedNodeDisputesTheTimeWhileANeighborHasMeasuredASuspension(t *testing.T) {
+	f := newVoteFixture(t)
+	f.requireRounds(allProcesses, 0, 0, 0)
+	f.clocks["a2"].latest.Load().disputedLead = day
+	f.restartNodes("a1")
+	restarted, neighbor := f.clocks["a1"], f.clocks["a2"]
+	for _, expectedLead := range []time.Duration{day, 0} {
+		report := neighbor.getOwnReport(neighbor.latest.Load(), neighbor.options.ReadClocks())
+		started := &startedRound{start: restarted.options.ReadClocks(), sources: []ids.NodeID{report.node}, replies: make(chan *clockReport, 1)}
+		started.replies <- decodeReply(report.node, report.encodeReply(), 0)
+		restarted.finishRound(started)
+		_, lead := restarted.GetDispute()
+		require.Equal(t, expectedLead, lead)
+		neighbor.latest.Load().disputedLead = 0
+	}
+}
