@@ -10,6 +10,7 @@ import (
 	"serafin.example/store/internal/cli/backup"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
 )
 
 // restartAtDisputedTime leaves site b down, so that only the witness contradicts the clocks of site a.
@@ -52,4 +53,33 @@ func TestErasureIsNotReportedByADisputedTime(t *testing.T) {
 			require.NotNil(t, fetchNodeReport(t, f.Scenario, "a1").Sites[0].Erasure, "the status shows no pending erasure")
 		}
 	})
+}
+
+// The cluster loses an envelope that the repository has, and gets its tombstone from a second repository, without a feed row.
+func TestBackupGivesNoPurgeADisputedTime(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		ctx, f, second := t.Context(), newBackupFixture(t), newBackupFixture(t)
+		s.InjectFaults("stop a", "stop b", "stop witness", "snapshot a", "snapshot b", "snapshot witness", "start witness", "start a", "start b")
+		s.WaitUntilHealthy()
+		purged := completeLeases(t, s.Cluster, 1)[0]
+		f.runBackup(s.Cluster)
+		require.NoError(t, s.NewClient().PurgeEnvelope(ctx, purged.id))
+		second.runBackup(s.Cluster)
+		s.InjectFaults("stop a", "stop b", "stop witness", "restore a", "restore b", "restore witness", "start witness", "start a", "start b")
+		s.WaitUntilHealthy()
+		_, err := second.restoreInto(s.Cluster, backup.RestoreOptions{Selection: backup.Selection{TenantName: testcluster.Tenant}})
+		require.NoError(t, err)
+
+		restartAtDisputedTime(t, s, -2*time.Hour)
+		// Both runs also report the audit records that the cluster has lost.
+		disputed, _ := f.newSession(s.Cluster).RunBackup(ctx, backup.RunOptions{})
+		require.NoError(t, s.Virtual.SetWallOffset("a", 0))
+		s.InjectFaults("start b")
+		s.WaitUntilHealthy()
+		undisputed, _ := f.newSession(s.Cluster).RunBackup(ctx, backup.RunOptions{})
+		report, err := f.newSession(s.Cluster).PruneRepository(ctx, time.Hour)
+		require.NoError(t, err)
+		require.Equal(t, map[backup.Outcome]int64{backup.OutcomeRetained: 1}, report.Counts)
+		require.Equal(t, []int64{0, 1}, []int64{disputed.Counts[backup.OutcomePurged], undisputed.Counts[backup.OutcomePurged]})
+	}, withOneShard)
 }

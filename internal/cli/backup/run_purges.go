@@ -10,6 +10,8 @@ import (
 	"serafin.example/store/internal/domain/backupapi"
 )
 
+var errDisputedPurgeTime = errors.New("the cluster has no time for its purge, and the current time is disputed; see `serafin status`")
+
 // undatedPurge is a tombstone that awaits the time of its purge.
 type undatedPurge struct {
 	entry  repository.Entry
@@ -70,8 +72,22 @@ func (s *shardRun) storeUndatedPurges(ctx context.Context, site ids.Site) error 
 			return err
 		}
 	}
+	if len(s.undatedPurges) == 0 {
+		return nil
+	}
+	// A prune counts the retention of the bundles from this time.
+	cluster, err := s.Cluster.DescribeCluster(ctx)
+	if err != nil {
+		return err
+	}
 	for key := range s.undatedPurges {
-		if err := startPurge(key, s.readClusterTime().UnixMicro()); err != nil {
+		if cluster.IsTimeDisputed {
+			delete(s.undatedPurges, key)
+			err = s.startJob(ctx, key, func() error { return errDisputedPurgeTime })
+		} else {
+			err = startPurge(key, cluster.Time.UnixMicro())
+		}
+		if err != nil {
 			return err
 		}
 	}

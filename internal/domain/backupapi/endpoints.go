@@ -48,6 +48,8 @@ type Cluster struct {
 	Time time.Time `json:"time"`
 	// EarliestTime precedes Time while another location disputes that. Release 0.3 omits it.
 	EarliestTime time.Time `json:"earliest_time,omitzero"`
+	// IsTimeDisputed means that the true time may be before or after Time. Release 0.3 omits it.
+	IsTimeDisputed bool `json:"time_disputed,omitzero"`
 	// RestoringRepositoryID is empty unless a full restore is unfinished.
 	RestoringRepositoryID string `json:"restoring_repository_id,omitempty"`
 }

@@ -12,9 +12,10 @@ func (n *node) getBackupRoutes() []api.Route {
 		GetClusterVersion: n.process.ClusterVersion.GetActive, RecordBackupTime: n.siteMap.RecordBackupTime,
 		AuthorityKeys: n.keys.GetAuthorityKeys(),
 		DescribeCluster: func() backupapi.Cluster {
+			_, isCertain := n.clock.ReadLatestTime()
 			return backupapi.Cluster{
 				ID: n.process.ID, ShardCount: n.process.ShardCount, SealKeys: n.keys.GetSealKeys(), Time: n.clock.GuessTime().UTC(),
-				EarliestTime: n.clock.GetEarliestTime().UTC(), RestoringRepositoryID: n.keys.GetRestoringRepositoryID(),
+				EarliestTime: n.clock.GetEarliestTime().UTC(), IsTimeDisputed: !isCertain, RestoringRepositoryID: n.keys.GetRestoringRepositoryID(),
 			}
 		},
 	}
