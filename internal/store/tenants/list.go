@@ -103,7 +103,9 @@ func combineStates(id ids.Tenant, states []*shard.TenantState, shardCount int) T
 		policies = append(policies, nil)
 	}
 	joined := custody.Join(policies...)
-	isBehind := func(policy *custody.Policy) bool { return !policy.Includes(joined) }
+	// Only the primary shard is sure to have the name.
+	name := &custody.Policy{TenantName: joined.TenantName}
+	isBehind := func(policy *custody.Policy) bool { return !custody.Join(policy, name).Includes(joined) }
 	return Tenant{
 		ID: id, Policy: joined, Usage: custody.SumUsage(usages), copies: policies,
 		IsPolicyIncomplete: joined.GetRevision() > 0 && (slices.ContainsFunc(states, (*shard.TenantState).GetIsPolicyTentative) || slices.ContainsFunc(policies, isBehind)),
@@ -156,7 +158,8 @@ func (s *Service) ListTenants(ctx context.Context, cursor []byte) (tenants []Ten
 	}
 	for _, tenant := range slices.DeleteFunc(listed, func(tenant Tenant) bool { return tenant.ID == ids.AuditTenant }) {
 		isAlias, err := s.isAlias(ctx, tenant)
-		if err == nil && tenant.Usage.StandardError > 0 {
+		// The page of a shard omits a tenant that has nothing there but the policy of its alias.
+		if err == nil && (tenant.Usage.StandardError > 0 || tenant.IsPolicyIncomplete) {
 			tenant, err = s.GetTenant(ctx, tenant.ID)
 		}
 		if err != nil {
