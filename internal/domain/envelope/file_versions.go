@@ -31,6 +31,7 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, requestsByVersion
 	versions.replacedBy, versions.replacedUnderName = map[ids.Hash]replacement{}, map[ids.Hash]map[string]replacement{}
 	versions.contentsByName, versions.isNameGuarded = map[string][]ids.Hash{}, map[string]bool{}
 	versions.documentNames, versions.isInitialName, versions.isShownCopy = map[ids.Hash][]string{}, map[string]bool{}, map[ids.Hash]bool{}
+	versions.hasOnlyLaterNames = map[ids.Hash]bool{}
 	// The result must not depend on which of the requests the caller has stripped.
 	for stepVersion, request := range requestsByVersion {
 		versions.applyFiles(request.StripText(), stepVersion)
@@ -80,27 +81,29 @@ type fileVersions struct {
 	isInitialName map[string]bool
 	// isShownCopy is true for content that only views have attached, under other names than the initial ones, and that no file has replaced by its precondition.
 	isShownCopy map[ids.Hash]bool
+	// hasOnlyLaterNames is true for content that has had no initial name, and no part in a precondition that changes a version.
+	hasOnlyLaterNames map[ids.Hash]bool
 	// isNameGuarded is true once a file of that name has replaced another by its precondition.
 	isNameGuarded map[string]bool
 }
 
 // applyFiles lets new content without Replaces replace the earlier files of the same name, so that the precondition
 // also detects the steps of clients that do not use it. Known content without Replaces neither replaces a file nor becomes current,
-// but a shown copy is new content once it is attached as a document.
+// unless isNewDocument.
 func (v fileVersions) applyFiles(request *Request, stepVersion uint32) {
 	var added, reattached []*File
 	for _, file := range request.Files {
 		if file.changesVersion() {
-			v.isShownCopy[toHash(file.Replaces)] = false
+			v.isShownCopy[toHash(file.Replaces)], v.hasOnlyLaterNames[toHash(file.Replaces)] = false, false
 		}
 	}
 	for _, file := range request.Files {
 		_, isKnown := v.replacedBy[toHash(file.Sha256)]
-		switch isNewDocument := v.isShownCopy[toHash(file.Sha256)] && v.isDocument(request, file); {
+		switch {
 		case file.changesVersion(), file.hasPrecondition() && !v.tracksReattachedFiles:
 			v.markReplaced(toHash(file.Replaces), replacement{stepVersion, file})
 			v.isNameGuarded[file.Name] = true
-		case isKnown && !isNewDocument:
+		case isKnown && !v.isNewDocument(request, file):
 			reattached = append(reattached, file)
 			continue
 		case file.Name != "":
@@ -119,7 +122,7 @@ func (v fileVersions) applyFiles(request *Request, stepVersion uint32) {
 		added = append(added, file)
 	}
 	if v.tracksReattachedFiles {
-		v.recordShownCopies(request)
+		v.recordShownCopies(request, stepVersion)
 	}
 	for _, file := range added {
 		hash := toHash(file.Sha256)
@@ -142,17 +145,26 @@ func (v fileVersions) applyFiles(request *Request, stepVersion uint32) {
 	}
 }
 
+// isNewDocument reports whether the known content of file counts as new. That of a shown copy does when it is attached as a
+// document, and other current content when it first gets an initial name.
+func (v fileVersions) isNewDocument(request *Request, file *File) bool {
+	hash := toHash(file.Sha256)
+	return v.isShownCopy[hash] && v.isDocument(request, file) || v.hasOnlyLaterNames[hash] && v.isInitialName[file.Name] && v.replacedBy[hash].successor == nil
+}
+
 // isDocument is false for a file of request that may be only the copy that a party was shown.
 func (v fileVersions) isDocument(request *Request, file *File) bool {
 	return request.Type != StepType_STEP_TYPE_VIEW || v.isInitialName[file.Name] || file.changesVersion()
 }
 
 // recordShownCopies lets each content be a shown copy until its first use as a document.
-func (v fileVersions) recordShownCopies(request *Request) {
+func (v fileVersions) recordShownCopies(request *Request, stepVersion uint32) {
 	for _, file := range request.Files {
 		hash := toHash(file.Sha256)
 		isShownCopy, isKnown := v.isShownCopy[hash]
 		v.isShownCopy[hash] = (isShownCopy || !isKnown) && !v.isDocument(request, file)
+		hasOnlyLaterNames, isKnown := v.hasOnlyLaterNames[hash]
+		v.hasOnlyLaterNames[hash] = (hasOnlyLaterNames || !isKnown) && stepVersion > 1 && !v.isInitialName[file.Name] && !file.changesVersion()
 	}
 }
 

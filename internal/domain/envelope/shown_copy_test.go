@@ -100,3 +100,22 @@ func TestCheckedShownCopyIsNewContentWhenItIsSigned(t *testing.T) {
 		require.Equal(t, []byte{2, 3}, listCurrentFiles(t, e, clusterversion.CorrectedRules), "the signature checks content %d", checkedContent)
 	}
 }
+
+func TestCopyThatAnyStepHasAttachedIsNewContentUnderAnInitialName(t *testing.T) {
+	for _, stepType := range []StepType{typeSign, typeView} {
+		e := newLeaseEnvelope(t)
+		e.steps = append(e.steps,
+			&Step{Version: 2, Request: &Request{Type: typeSign, PartyId: "p1", Files: []*File{newFileVersion("shown", 3, 0)}}},
+			&Step{Version: 3, Request: &Request{Type: stepType, PartyId: "p2", Files: []*File{newFileVersion("lease", 3, 0)}}})
+		require.Equal(t, []byte{2, 3}, listCurrentFiles(t, e, clusterversion.CorrectedRules), "a signer of the original drops the last lease")
+		require.Equal(t, []byte{1, 2, 3}, listCurrentFiles(t, e, clusterversion.ExtendedRules), "the result of version 5 must not change")
+	}
+}
+
+func TestReplacedVersionOfALaterDocumentStaysReplacedUnderAnInitialName(t *testing.T) {
+	e := newLeaseEnvelope(t)
+	for _, file := range []*File{newFileVersion("signed", 3, 0), newFileVersion("signed", 4, 0), newFileVersion("lease", 3, 0)} {
+		e.steps = append(e.steps, &Step{Version: uint32(len(e.steps) + 1), Request: &Request{Type: typeSign, PartyId: "p1", Files: []*File{file}}})
+	}
+	require.NotContains(t, listCurrentFiles(t, e, clusterversion.CorrectedRules), byte(3))
+}

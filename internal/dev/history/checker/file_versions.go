@@ -17,6 +17,8 @@ type fileVersions struct {
 	documentNames map[client.Hash]map[int]bool
 	// isDocument marks the contents that a precondition has replaced or added, or that were attached by another step than a view or under an initial name.
 	isDocument map[client.Hash]bool
+	// isInitialDocument marks the contents that a precondition has replaced or added, or that were attached under an initial name.
+	isInitialDocument map[client.Hash]bool
 	// initialNameCount is the number of files in the first step.
 	initialNameCount int
 	// firstFiles has the content of each step's first file.
@@ -31,12 +33,14 @@ func (v *fileVersions) addStep(stepType client.StepType, hashes []client.Hash, r
 	var documents []client.Hash
 	if replaced != (client.Hash{}) && replaced != hashes[0] {
 		v.isDocument[replaced], documents = true, append(documents, hashes[0])
+		v.isInitialDocument[replaced] = true
 	}
+	initialDocuments := slices.Concat(documents, hashes[:min(len(hashes), v.initialNameCount)])
 	for name, hash := range hashes {
 		_, isKnown := v.isCurrent[hash]
 		if stepType != client.StepView || name < v.initialNameCount {
 			documents = append(documents, hash)
-			isKnown = v.isDocument[hash]
+			isKnown = v.isDocument[hash] && (name >= v.initialNameCount || v.isInitialDocument[hash] || !v.isCurrent[hash])
 		}
 		switch {
 		case name == 0 && replaced != client.Hash{} && hash != replaced:
@@ -60,6 +64,9 @@ func (v *fileVersions) addStep(stepType client.StepType, hashes []client.Hash, r
 	}
 	for _, hash := range documents {
 		v.isDocument[hash] = true
+	}
+	for _, hash := range initialDocuments {
+		v.isInitialDocument[hash] = true
 	}
 	for _, name := range addedNames {
 		hash := hashes[name]
@@ -88,7 +95,7 @@ func (s state) allowsReplacement(request *history.Request) bool {
 		return true
 	}
 	versions := &fileVersions{isCurrent: map[client.Hash]bool{}, isReplacedUnderFirstName: map[client.Hash]bool{}, documentNames: map[client.Hash]map[int]bool{}}
-	versions.isDocument = map[client.Hash]bool{}
+	versions.isDocument, versions.isInitialDocument = map[client.Hash]bool{}, map[client.Hash]bool{}
 	for index, step := range s.steps {
 		if index == 0 {
 			versions.initialNameCount = len(step.FileHashes)

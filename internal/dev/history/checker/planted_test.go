@@ -231,6 +231,15 @@ var plantedBugs = map[string][]historyCase{
 			b.applyWrite("a", testID, b.newReplacement("p2", create))
 			b.readEnvelope("a")
 		}},
+		{"file replaced after a later file got its name", func(b *builder, create *operation) {
+			signature, view := b.newRequest(client.StepSign, "p1"), b.newRequest(client.StepView, "p2")
+			signature.Files, signature.IsMultipart = []history.File{create.Request.Files[0], history.NewFile(16)}, true
+			view.Files = signature.Files[1:]
+			b.applyWrite("a", testID, signature)
+			b.applyWrite("a", testID, view)
+			b.applyWrite("a", testID, b.newReplacement("p2", create))
+			b.readEnvelope("a")
+		}},
 		{"replaced file as the last of its name", func(b *builder, create *operation) {
 			b.applyWrite("a", testID, b.newReplacement("p1", create))
 			b.applyWrite("a", testID, b.newReattachment("p2", create))
