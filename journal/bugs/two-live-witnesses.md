@@ -12,7 +12,7 @@ A request from before the commit is covered by the report, like one to a witness
 
 **What failed.** The first version let the shard number the queries by their nonces. A late query of a stopped witness then outranked the running one, which refused the next takeover. The simulation found that in 2 of 300 seeds.
 
-**What remains.** Until its first request for a grant or a node with the other counter, the first witness still answers the read-only query of a cold start with its obsolete numbers.
+**What remained.** The first witness still answered the read-only query with its obsolete numbers. That is [PF10](obsolete-witness-excludes-grant.md).
 
 **Cost.** One commit per shard at each start of the witness. A shard that cannot commit gives no answer.
 

@@ -35,7 +35,7 @@ func (r *GrantQueryReply) getGrantState() failover.GrantState {
 	return failover.GrantState{
 		Granted: [2]uint64{r.State.GetGrantedA(), r.State.GetGrantedB()}, Takeover: [2]uint64{r.State.GetTakeoverA(), r.State.GetTakeoverB()},
 		BarredBy: [2]uint64{r.State.GetBarredByA(), r.State.GetBarredByB()},
-		Trust:    failover.Trust(min(r.Trust, uint32(failover.TrustConfirmed))),
+		Trust:    failover.Trust(min(r.Trust, uint32(failover.TrustConfirmed))), QueryNumber: r.QueryNumber,
 	}
 }
 
@@ -46,7 +46,7 @@ func (l *Ledger) GetGrantState(shard ids.Shard) failover.GrantState {
 
 func (l *Ledger) newGrantQueryReply(id ids.Shard) *GrantQueryReply {
 	shard := &l.shards[id]
-	return &GrantQueryReply{State: shard.getState(), Trust: uint32(l.getShardTrust(shard))}
+	return &GrantQueryReply{State: shard.getState(), Trust: uint32(l.getShardTrust(shard)), QueryNumber: l.queryNumber}
 }
 
 func answerGrantQuery(a *arbiter, request *transport.Request) ([]byte, error) {

@@ -122,6 +122,8 @@ func (c *testCluster) queryGrants(site *testSite) (state failover.GrantState) {
 		results <- err
 	})
 	require.NoError(c.t, <-results)
+	require.NotZero(c.t, state.QueryNumber)
+	state.QueryNumber = 0 // It depends on the time.
 	return state
 }
 

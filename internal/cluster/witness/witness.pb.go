@@ -467,7 +467,9 @@ type GrantQueryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *ShardState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// A Trust.
-	Trust         uint32 `protobuf:"varint,2,opt,name=trust,proto3" json:"trust,omitempty"`
+	Trust uint32 `protobuf:"varint,2,opt,name=trust,proto3" json:"trust,omitempty"`
+	// The number of the witness's current query.
+	QueryNumber   uint64 `protobuf:"varint,3,opt,name=query_number,json=queryNumber,proto3" json:"query_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +514,13 @@ func (x *GrantQueryReply) GetState() *ShardState {
 func (x *GrantQueryReply) GetTrust() uint32 {
 	if x != nil {
 		return x.Trust
+	}
+	return 0
+}
+
+func (x *GrantQueryReply) GetQueryNumber() uint64 {
+	if x != nil {
+		return x.QueryNumber
 	}
 	return 0
 }
@@ -1017,10 +1026,11 @@ const file_internal_cluster_witness_witness_proto_rawDesc = "" +
 	"\x0fwitness_counter\x18\x03 \x01(\x04R\x0ewitnessCounter\"\"\n" +
 	"\n" +
 	"GrantQuery\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"]\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x80\x01\n" +
 	"\x0fGrantQueryReply\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.serafin.witness.v1.ShardStateR\x05state\x12\x14\n" +
-	"\x05trust\x18\x02 \x01(\rR\x05trust\"0\n" +
+	"\x05trust\x18\x02 \x01(\rR\x05trust\x12!\n" +
+	"\fquery_number\x18\x03 \x01(\x04R\vqueryNumber\"0\n" +
 	"\rPresenceQuery\x12\x1f\n" +
 	"\vfence_state\x18\x01 \x01(\rR\n" +
 	"fenceState\"g\n" +

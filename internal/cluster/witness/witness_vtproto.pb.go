@@ -440,6 +440,11 @@ func (m *GrantQueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueryNumber))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Trust != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Trust))
 		i--
@@ -1041,6 +1046,9 @@ func (m *GrantQueryReply) SizeVT() (n int) {
 	}
 	if m.Trust != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Trust))
+	}
+	if m.QueryNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueryNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2190,6 +2198,25 @@ func (m *GrantQueryReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Trust |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueryNumber", wireType)
+			}
+			m.QueryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueryNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

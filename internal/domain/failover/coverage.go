@@ -48,10 +48,15 @@ type Mirror struct {
 	HasTakeover bool `json:"has_takeover"`
 	// IsDeclaredDestroyed means that an operator has given up the other site's group, and no new one has been seeded.
 	IsDeclaredDestroyed bool `json:"is_declared_destroyed"`
+	// QueryNumber is that of the latest query of a witness that the replica's group has answered.
+	QueryNumber uint64 `json:"query_number,omitzero"`
 }
 
 // CombineMirrors is DecideCoverage for all replicas of one shard. It ignores those that lag behind an open mirror.
 func CombineMirrors(site ids.Site, mirrors []Mirror, grants *GrantState, detachNumber uint64) (level CoverageLevel) {
+	for index := 0; index < len(mirrors) && grants != nil; index++ {
+		grants = new(grants.CheckQueryNumber(mirrors[index].QueryNumber))
+	}
 	for _, mirror := range mirrors {
 		mirror.IsOpen = slices.ContainsFunc(mirrors, func(other Mirror) bool { return other.IsOpen && other.Closed >= mirror.Closed })
 		level = max(level, DecideCoverage(site, mirror, grants, detachNumber))

@@ -39,3 +39,9 @@ func TestLaggingReplicaDoesNotHideOpenMirror(t *testing.T) {
 	require.Equal(t, CoveragePartial, CombineMirrors(ids.SiteA, []Mirror{{Closed: 1}, {Closed: 2}, {Closed: 2, IsOpen: true}}, grants, 0))
 	require.Equal(t, CoverageProven, CombineMirrors(ids.SiteA, []Mirror{{Closed: 2, IsOpen: true}, {Closed: 3}}, grants, 0))
 }
+
+func TestWitnessWithAnEarlierQueryProvesNoCoverage(t *testing.T) {
+	grants := &GrantState{Trust: TrustConfirmed, QueryNumber: 5}
+	require.Equal(t, CoverageProven, CombineMirrors(ids.SiteA, []Mirror{{QueryNumber: 4}, {QueryNumber: 5}}, grants, 0))
+	require.Equal(t, CoveragePartial, CombineMirrors(ids.SiteA, []Mirror{{QueryNumber: 5}, {QueryNumber: 6}}, grants, 0))
+}

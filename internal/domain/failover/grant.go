@@ -66,4 +66,14 @@ type GrantState struct {
 	// BarredBy is the highest GrantRequest.BarredNumber of a site's takeovers.
 	BarredBy [2]uint64
 	Trust    Trust
+	// QueryNumber is that of the witness's current query.
+	QueryNumber uint64
+}
+
+// CheckQueryNumber returns s without its trust if the shard has answered a later query. That witness may have granted since.
+func (s GrantState) CheckQueryNumber(answeredNumber uint64) GrantState {
+	if answeredNumber > s.QueryNumber {
+		s.Trust = TrustNone
+	}
+	return s
 }

@@ -43,3 +43,24 @@ func TestOpenMirrorIsEvidenceOfGrant(t *testing.T) {
 		assert.Equal(t, isMirrorOpen, survivor.proposer.inFlight[0].command.Reseed.LossCause != "", "declaration")
 	}
 }
+
+// The witness of ungrantedGroup has query number 0.
+func TestWitnessWithAnEarlierQueryExcludesNoGrant(t *testing.T) {
+	for _, answeredNumber := range []uint64{0, 1} {
+		pair := newSitePair(t)
+		group := ungrantedGroup{&cutOffGroup{instantGroup: pair.groups[ids.SiteA]}}
+		for _, replica := range group.replicas {
+			replica.machine.header.Protocol.Recovery = &crosssite.Recovery{WitnessQueryNumber: answeredNumber}
+		}
+		survivor := group.replicas[0].leader
+		survivor.environment = group
+		group.postEvent(func() {})
+		pair.runEvents()
+		group.replicas[0].DeclarePeerDestroyed(func([]storeapi.LostStep, error) {})
+		assert.Equal(t, answeredNumber != 0, survivor.proposer.inFlight[0].command.Reseed.LossCause != "", "declaration")
+
+		answers := &round{}
+		survivor.queryGrants(func(state failover.GrantState, _ error) { answers.grants = &state })
+		assert.Equal(t, answeredNumber != 0, survivor.confirmer.judgeGrants(answers, crosssite.PeerSilent) == crosssite.GrantNotRecorded, "cold start")
+	}
+}

@@ -8,7 +8,7 @@ func (r *Replica) DescribeMirror(isLeadershipConfirmed bool) failover.Mirror {
 	// Any other replica may have missed the Resync that ended the grant, or the Reseed that ended the declaration.
 	isCurrent := r.IsLeader() && r.IsConfirmed() && isLeadershipConfirmed
 	return failover.Mirror{
-		Shard: r.machine.options.Shard, Closed: protocol.Closed, IsOpen: protocol.IsMirrorOpen,
+		Shard: r.machine.options.Shard, Closed: protocol.Closed, IsOpen: protocol.IsMirrorOpen, QueryNumber: protocol.Recovery.GetWitnessQueryNumber(),
 		HasTakeover: isCurrent && protocol.ExcludesPeerGrant(), IsDeclaredDestroyed: isCurrent && protocol.Recovery.GetIsPeerDestroyed(),
 	}
 }

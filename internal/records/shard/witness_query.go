@@ -21,3 +21,9 @@ func (r *Replica) AnswerWitnessQuery(queryNumber uint64, done func(failover.Repo
 		})
 	}
 }
+
+// queryGrants is Recovery.QueryGrants for a caller that relies on the absence of a grant.
+func (l *leadership) queryGrants(done func(failover.GrantState, error)) {
+	answeredNumber := l.protocol.Recovery.GetWitnessQueryNumber()
+	l.environment.QueryGrants(func(state failover.GrantState, err error) { done(state.CheckQueryNumber(answeredNumber), err) })
+}
