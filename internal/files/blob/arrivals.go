@@ -75,7 +75,7 @@ func (r *LocalReplica) startLocalLookup(request lookup, done func([]answer, erro
 		done(answers, nil)
 		return
 	}
-	check := r.options.Packs.BeginCheck(!request.forbidsReuse)
+	check := r.beginCheck(request)
 	err := r.startShortTask(r.selectTaskRunner(request), func(context.Context) {
 		answers := r.lookUpWithCheck(request, check)
 		if lowest := slices.Min(answers); request.waitMilliseconds == 0 || lowest.isHeld() || lowest == answerOtherPlacement {

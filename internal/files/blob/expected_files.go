@@ -31,10 +31,10 @@ func (r *Resolver) ExpectFile(key ids.FileKey, isSmall bool) {
 }
 
 // PrefetchPins starts to pin the files that this site holds, so that Resolve and Ensure send no message within recentLifetime.
-func (r *Resolver) PrefetchPins(files []ids.FileInfo) {
+func (r *Resolver) PrefetchPins(files []ids.FileInfo, checkID ids.Check) {
 	keys := slices.DeleteFunc(getKeys(files), func(key ids.FileKey) bool { return !r.expected.addFile(key) })
 	if len(keys) > 0 {
-		r.quorum.startQuery(queryOptions{mode: modePin, keys: keys}, func([]location) {
+		r.quorum.startQuery(queryOptions{mode: modePin, keys: keys, checkID: checkID}, func([]location) {
 			for _, key := range keys {
 				r.expected.removeFile(key)
 			}

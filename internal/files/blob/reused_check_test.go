@@ -13,6 +13,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/watchdog"
+	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/test/knownbug"
 )
 
@@ -124,15 +125,56 @@ func TestAbandonedRequestDoesNotRestartSharedCheck(t *testing.T) {
 	require.Empty(t, resolver.batchContexts.entries)
 }
 
-// A late transfer can replace the pack, which discards the result of the earlier check.
+func (c *testCluster) checkForWrite(node *testNode, checkID ids.Check, files []ids.FileInfo) error {
+	results := make(chan func(context.Context) error, 1)
+	node.Resolver.StartCheck(files, checkID, func(finishCheck func(context.Context) error) { results <- finishCheck })
+	if finishCheck := <-results; finishCheck != nil {
+		return finishCheck(c.ctx)
+	}
+	return nil
+}
+
+// The check of the file outlasts the timeout of a lookup, so only a repeat of a write can succeed.
 func TestWriteBeyondItsBudgetFindsRecentDamage(t *testing.T) {
+	const firstWrite, secondWrite = ids.Check(10), ids.Check(11)
+	for name, checkFile := range map[string]func(*testCluster, *testNode, ids.Check, []ids.FileInfo) error{
+		"signature": (*testCluster).checkForWrite,
+		"reference": func(c *testCluster, node *testNode, checkID ids.Check, files []ids.FileInfo) error {
+			node.Resolver.PrefetchPins(files, ids.SpeculativeCheck)
+			sizes, err := node.Resolver.Resolve(WithCheckID(c.ctx, checkID), getKeys(files))
+			if err == nil && sizes[0] == UnknownSize {
+				return errAbsent
+			}
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, 3)
+			node, file := c.getNode(ids.SiteA, 1), c.newFile(2*largeSize)
+			c.uploadToOneSite(node, file)
+			c.waitForReplicas(ids.SiteA, file)
+			time.Sleep(recentLifetime)
+			c.streamedReadDelay.Store(int64(queryTimeout / time.Duration(pack.GetChunkCount(2*largeSize)-1)))
+			c.waitUntil(func(t *assert.CollectT) {
+				require.NoError(t, checkFile(c, c.getNode(ids.SiteA, 2), firstWrite, getInfos(file)))
+			})
+			time.Sleep(recentLifetime)
+			c.corruptSilently(ids.SiteA, file)
+			require.Error(t, checkFile(c, node, secondWrite, getInfos(file)), "an earlier check hides the damage")
+		})
+	}
+}
+
+// A late transfer can replace the pack, which discards the result of the earlier check.
+func TestGateBeyondItsBudgetFindsRecentDamage(t *testing.T) {
 	knownbug.AllowFailure(t, "JF1", "an earlier check hides the damage")
 	c := newTestCluster(t, 3)
 	node, file := c.getNode(ids.SiteA, 1), c.newFile(largeSize)
 	c.uploadToOneSite(node, file)
 	c.corruptSilently(ids.SiteA, file)
 	check := node.packs.BeginCheck(true)
-	time.Sleep(time.Second) // The request reads the envelope's other files.
+	time.Sleep(time.Second) // The gate reads the step's other files.
 	_, err := node.Local.verifyLocal(file.Key, check)
 	require.Error(t, err, "an earlier check hides the damage")
 }

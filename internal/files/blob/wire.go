@@ -140,6 +140,8 @@ type lookup struct {
 	renewsUpload bool
 	// forbidsReuse makes modeVerify rely on no check from before the lookup, which has over a chunk to read. It needs cluster version 6.
 	forbidsReuse bool
+	// checkID needs cluster version 6, unless it is ids.AnonymousCheck.
+	checkID ids.Check
 	// readTime extends the timeout of the call, and is not sent.
 	readTime time.Duration
 	stamp
@@ -154,10 +156,13 @@ const (
 	checksBytesFlag  = 0x80
 	renewsUploadFlag = 0x40
 	forbidsReuseFlag = 0x20
+	// With checkIDFlag, the check id (8 bytes) follows the keys.
+	checkIDFlag = 0x10
+	checkIDSize = 8
 )
 
 func encodeLookup(request lookup) []byte {
-	payload := append(make([]byte, 0, lookupHeaderSize+len(request.keys)*ids.FileKeyLength), byte(request.mode))
+	payload := append(make([]byte, 0, lookupHeaderSize+len(request.keys)*ids.FileKeyLength+checkIDSize), byte(request.mode))
 	if request.checksBytes {
 		payload[0] |= checksBytesFlag
 	}
@@ -171,15 +176,26 @@ func encodeLookup(request lookup) []byte {
 	for index := range request.keys {
 		payload = append(payload, request.keys[index][:]...)
 	}
+	if request.checkID != ids.AnonymousCheck {
+		payload[0] |= checkIDFlag
+		payload = binary.BigEndian.AppendUint64(payload, uint64(request.checkID))
+	}
 	return payload
 }
 
 func decodeLookup(payload []byte) (lookup, error) {
+	var checkID ids.Check
+	if end := len(payload) - checkIDSize; end > 0 && payload[0]&checkIDFlag != 0 {
+		payload, checkID = payload[:end], ids.Check(binary.BigEndian.Uint64(payload[end:]))
+		if checkID == ids.AnonymousCheck {
+			return lookup{}, fmt.Errorf("lookup has invalid check id %d", checkID)
+		}
+	}
 	if len(payload) < lookupHeaderSize || (len(payload)-lookupHeaderSize)%ids.FileKeyLength != 0 {
 		return lookup{}, fmt.Errorf("lookup has invalid length %d", len(payload))
 	}
 	request := lookup{
-		mode: lookupMode(payload[0] &^ (checksBytesFlag | renewsUploadFlag | forbidsReuseFlag)), stamp: decodeStamp(payload[1:]),
+		mode: lookupMode(payload[0] &^ (checksBytesFlag | renewsUploadFlag | forbidsReuseFlag | checkIDFlag)), stamp: decodeStamp(payload[1:]), checkID: checkID,
 		checksBytes: payload[0]&checksBytesFlag != 0, renewsUpload: payload[0]&renewsUploadFlag != 0, forbidsReuse: payload[0]&forbidsReuseFlag != 0,
 		waitMilliseconds: binary.BigEndian.Uint16(payload[1+stampSize:]),
 		keys:             make([]ids.FileKey, (len(payload)-lookupHeaderSize)/ids.FileKeyLength),

@@ -12,15 +12,19 @@ import (
 	"serafin.example/store/internal/base/syncutil"
 )
 
-// A write reads files of several chunks for about verifyBudget, at an assumed verifyBytesPerSecond. Beyond
-// that it would time out, so it reuses a check of at most recentCheckAge, if the pack's modification time is unchanged.
+// A check with a fixed timeout may reuse the check of a file of several chunks for recentCheckAge, if the pack's modification
+// time is unchanged. That of a write reuses only the checks of its own earlier attempts.
 const (
-	verifyBudget         = time.Second
+	// An anonymous check reuses any check after about verifyBudget, at an assumed verifyBytesPerSecond.
+	verifyBudget = time.Second
+	// A write's checks that end after repeatBudget are kept for its repeats. A speculative check ends at that time.
+	repeatBudget         = 250 * time.Millisecond
 	verifyBytesPerSecond = 1 << 30
 	// A check that took over slowCheckDuration is reused inside the budget too.
 	slowCheckDuration = time.Second
 	recentCheckAge    = time.Minute
 	recentCheckCount  = 4096
+	writeCheckCount   = 4 * recentCheckCount
 )
 
 type recentCheck struct {
@@ -28,7 +32,15 @@ type recentCheck struct {
 	isSlow                      bool
 }
 
+type writeCheckKey struct {
+	pack    packID
+	checkID ids.Check
+}
+
 var errChecksum = errors.New("checksum mismatch")
+
+// ErrSkipped means that an ids.SpeculativeCheck has not read the file.
+var ErrSkipped = errors.New("the speculative check has skipped the file")
 
 // Check is one request's verification of files. It shares the reads that begin after BeginCheck with other requests.
 type Check struct {
@@ -37,11 +49,18 @@ type Check struct {
 	minRead   syncutil.RunNumber
 	// mayReuse allows a recent check of a large file in place of a read.
 	mayReuse bool
+	id       ids.Check
 }
 
 // BeginCheck does not block. mayReuse is for a request with a fixed timeout, whose repeat must find its checks done.
 func (s *Store) BeginCheck(mayReuse bool) Check {
 	return Check{store: s, startTime: time.Now(), minRead: s.checkReads.GetNextNumber(), mayReuse: mayReuse}
+}
+
+// WithID returns c as the check with id.
+func (c Check) WithID(id ids.Check) Check {
+	c.id = id
+	return c
 }
 
 // GetAge returns the time since BeginCheck.
@@ -76,15 +95,32 @@ func (s *Store) ReadChunk(key ids.FileKey, chunkIndex int) (iobuffer.Shared, Inf
 }
 
 func (c Check) verifyCopy(key ids.FileKey) (entry, error) {
-	s := c.store
-	return s.readCopy(key, func(e entry) error {
-		if c.canReuseCheck(key, e) {
+	s, isSkipped := c.store, false
+	verified, err := s.readCopy(key, func(e entry) error {
+		if isSkipped = c.shouldSkip(e); isSkipped || c.canReuseCheck(key, e) {
 			return nil
 		}
 		readErr, err := s.checkReads.GetResult(context.Background(), e.location, c.minRead, func() error { return s.verifyChunks(key, e) })
 		c.minRead = s.checkReads.GetNextNumber() // A second attempt must read again.
-		return cmp.Or(err, readErr)
+		if err = cmp.Or(err, readErr); err == nil && c.id > ids.SpeculativeCheck && e.size > ChunkSize && c.GetAge() > repeatBudget {
+			s.writeCheckTimes.Add(writeCheckKey{e.pack, c.id}, time.Now())
+		}
+		return err
 	})
+	if isSkipped && err == nil {
+		return entry{}, ErrSkipped
+	}
+	return verified, err
+}
+
+// exceedsBudget reports whether the read of e is expected to end over budget after the start of c.
+func (c Check) exceedsBudget(e entry, budget time.Duration) bool {
+	recent, _ := c.store.recentChecks.Peek(e.pack)
+	return recent.isSlow || c.GetAge()+time.Duration(e.size)*time.Second/verifyBytesPerSecond > budget
+}
+
+func (c Check) shouldSkip(e entry) bool {
+	return c.id == ids.SpeculativeCheck && e.size > ChunkSize && c.exceedsBudget(e, repeatBudget)
 }
 
 func (c Check) canReuseCheck(key ids.FileKey, e entry) bool {
@@ -92,8 +128,11 @@ func (c Check) canReuseCheck(key ids.FileKey, e entry) bool {
 		return false
 	}
 	recent, isFound := c.store.recentChecks.Get(e.pack)
-	isOverBudget := c.GetAge()+time.Duration(e.size)*time.Second/verifyBytesPerSecond > verifyBudget
-	if !isFound || !isOverBudget && !recent.isSlow || time.Since(recent.checkTime) >= recentCheckAge {
+	checkTime, isReusable := recent.checkTime, c.exceedsBudget(e, verifyBudget)
+	if c.id != ids.AnonymousCheck {
+		checkTime, isReusable = c.store.writeCheckTimes.Get(writeCheckKey{e.pack, c.id})
+	}
+	if !isFound || !isReusable || time.Since(checkTime) >= recentCheckAge {
 		return false
 	}
 	info, err := c.store.disk.fs.Stat(c.store.disk.getPackPath(e.pack, key))

@@ -95,16 +95,17 @@ var defaultLimits = limits{
 
 // Store is one node's file store. Its methods are safe for concurrent use.
 type Store struct {
-	background     *pacing.BackgroundBudget
-	limits         limits
-	disk           *disk
-	index          *index
-	files          *fileCache
-	queue          *writeQueue
-	writerSlots    *admission.Budget
-	writebackSlots chan struct{}
-	recentChecks   *lru.Cache[packID, recentCheck]
-	checkReads     *syncutil.SharedRuns[location, error]
+	background      *pacing.BackgroundBudget
+	limits          limits
+	disk            *disk
+	index           *index
+	files           *fileCache
+	queue           *writeQueue
+	writerSlots     *admission.Budget
+	writebackSlots  chan struct{}
+	recentChecks    *lru.Cache[packID, recentCheck]
+	writeCheckTimes *lru.Cache[writeCheckKey, time.Time]
+	checkReads      *syncutil.SharedRuns[location, error]
 
 	// reserveAllowances holds the expiry time of each call of AllowReserve.
 	reserveAllowances *lru.Cache[ids.FileKey, time.Time]
@@ -164,6 +165,9 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 		return nil, err
 	}
 	if s.recentChecks, err = lru.New[packID, recentCheck](recentCheckCount); err != nil {
+		return nil, err
+	}
+	if s.writeCheckTimes, err = lru.New[writeCheckKey, time.Time](writeCheckCount); err != nil {
 		return nil, err
 	}
 	if s.reserveAllowances, err = lru.New[ids.FileKey, time.Time](reserveAllowanceCount); err != nil {

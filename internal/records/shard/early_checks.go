@@ -29,9 +29,9 @@ type earlyCheck struct {
 	clockComparison <-chan struct{}
 }
 
-func (l *leadership) startEarlyCheck(files []ids.FileInfo) *earlyCheck {
+func (l *leadership) startEarlyCheck(files []ids.FileInfo, checkID ids.Check) *earlyCheck {
 	check := &earlyCheck{startTime: l.now, isRunning: true}
-	l.environment.VerifyFiles(files, func(err error) {
+	l.environment.VerifyFiles(files, checkID, func(err error) {
 		if check.isRunning = false; err == nil {
 			check.intactKeys = make(map[ids.FileKey]bool, len(files))
 			for _, file := range files {
@@ -48,7 +48,7 @@ func (l *leadership) startEarlyCheck(files []ids.FileInfo) *earlyCheck {
 // startSignatureCheck does not suspend o, so the check overlaps its next wait.
 func (c *fileChecks) startSignatureCheck(e *operationEvaluator, o *operation, target *history) {
 	if c.earlyCheck == nil && !c.isVerified && o.isSignature() && o.checkFiles() == nil && !e.peer.isOutOfService() {
-		c.earlyCheck = e.startEarlyCheck(o.listSignedFiles(target))
+		c.earlyCheck = e.startEarlyCheck(o.listSignedFiles(target), o.Request.ComputeCheckID(o.key))
 	}
 }
 
@@ -98,7 +98,7 @@ func (r *Replica) PrepareSignature(key ids.EnvelopeKey, stepType envelope.StepTy
 		return
 	}
 	files := getStepFiles(key, target.steps)
-	check := l.startEarlyCheck(files)
+	check := l.startEarlyCheck(files, ids.SpeculativeCheck)
 	if l.announcedChecks.checks[announcementID] = check; isRequestComplete {
 		check.clockComparison = l.failover.requestClockComparison(target)
 	}

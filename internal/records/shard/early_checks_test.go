@@ -26,7 +26,7 @@ func deferCalls(group *instantGroup) *deferringEnvironment {
 	return environment
 }
 
-func (e *deferringEnvironment) VerifyFiles(files []ids.FileInfo, done func(error)) {
+func (e *deferringEnvironment) VerifyFiles(files []ids.FileInfo, _ ids.Check, done func(error)) {
 	e.checkedFiles, e.finishChecks = append(e.checkedFiles, files), append(e.finishChecks, done)
 }
 
@@ -90,8 +90,8 @@ func TestSignatureUsesOnlyASuccessfulCheckOfItsOwnAnnouncement(t *testing.T) {
 func TestEarlyCheckLeavesLaterFilesToASecondCheck(t *testing.T) {
 	home := deferCalls(newSitePair(t).groups[ids.SiteA])
 	l, files := home.replicas[0].leader, []ids.FileInfo{{Key: ids.FileKey{1}}, {Key: ids.FileKey{2}}}
-	checks, isVerified := fileChecks{earlyCheck: l.startEarlyCheck(files[:1])}, false
-	require.False(t, checks.startVerification(l.evaluator, files, func(error) { isVerified = true }))
+	checks, isVerified := fileChecks{earlyCheck: l.startEarlyCheck(files[:1], ids.SpeculativeCheck)}, false
+	require.False(t, checks.startVerification(l.evaluator, &operation{Operation: &Operation{}}, files, func(error) { isVerified = true }))
 	home.finishChecks[0](nil)
 	require.False(t, isVerified)
 	require.Equal(t, files[1:], home.checkedFiles[1])

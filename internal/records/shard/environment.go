@@ -68,8 +68,8 @@ type Files interface {
 	PinFiles(files []ids.FileInfo, done func(error))
 	// PrefetchPins lets an EnsureFiles that follows soon find files without a lookup.
 	PrefetchPins(files []ids.FileInfo)
-	// VerifyFiles succeeds once this site has read or fetched intact bytes of files. It reports losses as EnsureFiles does.
-	VerifyFiles(files []ids.FileInfo, done func(error))
+	// VerifyFiles succeeds once this site has read or fetched intact bytes of files for the write with checkID. It reports losses as EnsureFiles does.
+	VerifyFiles(files []ids.FileInfo, checkID ids.Check, done func(error))
 	// IsFileDoubtful reports whether there is a reason to suspect that a file which was at this site is lost.
 	IsFileDoubtful(ids.FileInfo) bool
 	// HasDoubtfulFiles is false if IsFileDoubtful is false for every file.

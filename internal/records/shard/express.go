@@ -143,7 +143,7 @@ func (x *expressReplicator) handleExpress(request *Express, reply func(*Reply)) 
 	}
 	mirrorFloor, peerRunID, epoch := x.protocol.MirrorFloor, x.confirmer.peerRunID, x.environment.GetPinEpoch()
 	files := append(getDistinctFiles(request.Files), findDoubtfulEnvelopeFiles(x.peer, request.EnvelopeKey)...)
-	x.environment.EnsureFiles(files, !request.FetchesImmediately, func(err error) {
+	x.ensureCheckedFiles(files, request, func(err error) {
 		switch {
 		case err != nil || x.isStopped || mirrorFloor != x.protocol.MirrorFloor || peerRunID != x.confirmer.peerRunID || epoch < x.cleanupEpoch:
 			reply(&Reply{IsRefused: true})

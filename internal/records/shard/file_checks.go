@@ -30,7 +30,7 @@ func (c *fileChecks) checkBeforeAppend(e *operationEvaluator, o *operation, targ
 	if !o.hasSealedFiles && target.state.IsCompletedBy(o.Request) {
 		files := o.listSignedFiles(target)
 		done := joinCallbacks(2, e.operations.awaitSuccess(o, func() { o.hasSealedFiles, c.isVerified = true, true }))
-		if c.startVerification(e, files, done) {
+		if c.startVerification(e, o, files, done) {
 			done(nil)
 		}
 		e.environment.EnsureFiles(files, false, done)
@@ -78,23 +78,23 @@ func (c *fileChecks) verifyFiles(e *operationEvaluator, o *operation, files []id
 	if files = o.removeStagedFiles(files); c.isVerified || len(files) == 0 {
 		return true
 	}
-	c.isVerified = c.startVerification(e, files, e.operations.awaitSuccess(o, func() { c.isVerified = true }))
+	c.isVerified = c.startVerification(e, o, files, e.operations.awaitSuccess(o, func() { c.isVerified = true }))
 	return c.isVerified
 }
 
 // startVerification is VerifyFiles for those of files that earlyCheck does not cover. If that check has already
 // found all of them intact, it returns true and never calls done.
-func (c *fileChecks) startVerification(e *operationEvaluator, files []ids.FileInfo, done func(error)) (isFinished bool) {
-	early := c.earlyCheck
+func (c *fileChecks) startVerification(e *operationEvaluator, o *operation, files []ids.FileInfo, done func(error)) (isFinished bool) {
+	early, checkID := c.earlyCheck, o.Request.ComputeCheckID(o.key)
 	if early == nil {
-		e.environment.VerifyFiles(files, done)
+		e.environment.VerifyFiles(files, checkID, done)
 		return false
 	}
 	c.earlyCheck = nil
 	verifyRemainder := func() (isFinished bool) {
 		remainder := slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return early.intactKeys[file.Key] })
 		if len(remainder) > 0 {
-			e.environment.VerifyFiles(remainder, done)
+			e.environment.VerifyFiles(remainder, checkID, done)
 		}
 		return len(remainder) == 0
 	}

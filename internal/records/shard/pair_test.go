@@ -197,7 +197,7 @@ func (*instantGroup) QueryGrants(func(failover.GrantState, error)) {}
 func (*instantGroup) GetRestartEpoch() uint64       { return 0 }
 func (*instantGroup) IsRecoveryRequested() bool     { return false }
 func (*instantGroup) IsPeerDeclaredDestroyed() bool { return false }
-func (g *instantGroup) VerifyFiles(files []ids.FileInfo, done func(error)) {
+func (g *instantGroup) VerifyFiles(files []ids.FileInfo, _ ids.Check, done func(error)) {
 	g.EnsureFiles(files, false, done)
 }
 

@@ -4,6 +4,8 @@ package shard
 // because an index entry does not show that a copy has rotted.
 
 import (
+	"slices"
+
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/envelope"
 )
@@ -40,7 +42,8 @@ func (c *fileChecks) startPeerCheck(e *operationEvaluator, o *operation, key ids
 	}
 	check := &peerFileCheck{}
 	c.peerCheck = check
-	e.peer.callPeer(&Call{Express: &Express{Files: newFileReferences(getStepFiles(key, steps), false)}}, func(_ *Reply, err error) {
+	request := &Express{Files: newFileReferences(getStepFiles(key, steps), false), CheckId: uint64(o.Request.ComputeCheckID(key))}
+	e.peer.callPeer(&Call{Express: request}, func(_ *Reply, err error) {
 		if check.isConfirmed = err == nil; err != nil {
 			// The next attempt finds out whether this site has lost a file too.
 			c.peerCheck, c.isVerified = nil, false
@@ -50,6 +53,19 @@ func (c *fileChecks) startPeerCheck(e *operationEvaluator, o *operation, key ids
 		}
 	})
 }
+
+// ensureCheckedFiles is EnsureFiles for an Express. That may rely on another write's check of a large file, so it verifies those again for a signature.
+func (x *expressReplicator) ensureCheckedFiles(files []ids.FileInfo, request *Express, done func(error)) {
+	x.environment.EnsureFiles(files, !request.FetchesImmediately, func(err error) {
+		if err != nil || request.CheckId == 0 || x.isStopped || !slices.ContainsFunc(files, isLargeFile) {
+			done(err)
+			return
+		}
+		x.environment.VerifyFiles(slices.DeleteFunc(slices.Clone(files), func(file ids.FileInfo) bool { return !isLargeFile(file) }), ids.Check(request.CheckId), done)
+	})
+}
+
+func isLargeFile(file ids.FileInfo) bool { return file.Size > MaxGatedSize }
 
 // awaitPeerCheck returns false if it has suspended the operation.
 func (c *fileChecks) awaitPeerCheck(e *operationEvaluator, o *operation, key ids.EnvelopeKey, steps []historyStep) bool {

@@ -55,5 +55,5 @@ func (s *EnvelopeService) announceReferencedFiles(key ids.EnvelopeKey, request *
 			s.options.Shards.Announcer.AnnounceFile(s.getShard(key), fileKey, true)
 		}
 	}
-	s.options.Files.Resolver.PrefetchPins(referenced)
+	s.options.Files.Resolver.PrefetchPins(referenced, request.ComputeCheckID(key))
 }

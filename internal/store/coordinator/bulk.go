@@ -12,6 +12,7 @@ import (
 	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/internal/domain/storeapi"
+	"serafin.example/store/internal/files/blob"
 	"serafin.example/store/internal/records/shard"
 )
 
@@ -70,7 +71,7 @@ func (s *BulkSender) SendBulk(ctx context.Context, tenant ids.Tenant, bulk store
 	var err error
 	if isKnownPurged {
 		pins.missingHash = bulk.Documents[0].Sha256 // A pin would postpone the deletion of the documents.
-	} else if pins, err = s.envelopes.pinFiles(ctx, tenant, bulk.Documents, nil); err != nil {
+	} else if pins, err = s.envelopes.pinFiles(blob.WithCheckID(ctx, bulk.GetRow(0).ComputeCheckID(lastKey)), tenant, bulk.Documents, nil); err != nil {
 		return problem.MarkNotApplied(err)
 	}
 	// A row that needs the documents after all is repeated, and then takes the usual path.

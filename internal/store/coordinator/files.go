@@ -140,7 +140,7 @@ func (s *EnvelopeService) prefetchPins(tenant ids.Tenant, files []*envelope.File
 			others = append(others, ids.FileInfo{Key: ids.NewFileKey(tenant, hash), Size: blob.UnknownSize})
 		}
 	}
-	s.options.Files.Resolver.PrefetchPins(others)
+	s.options.Files.Resolver.PrefetchPins(others, ids.SpeculativeCheck)
 }
 
 // errArchived ends the read of a hot copy in favor of a bundle.

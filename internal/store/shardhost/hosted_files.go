@@ -7,8 +7,8 @@ import (
 	"serafin.example/store/internal/base/ids"
 )
 
-func (r *hostedReplica) VerifyFiles(files []ids.FileInfo, done func(error)) {
-	r.host.options.Files.Resolver.StartCheck(files, func(finishCheck func(context.Context) error) {
+func (r *hostedReplica) VerifyFiles(files []ids.FileInfo, checkID ids.Check, done func(error)) {
+	r.host.options.Files.Resolver.StartCheck(files, checkID, func(finishCheck func(context.Context) error) {
 		if finishCheck == nil {
 			r.runTask(func() { done(nil) })
 			return
@@ -32,7 +32,7 @@ func (r *hostedReplica) IsFileDoubtful(file ids.FileInfo) bool {
 }
 
 func (r *hostedReplica) PrefetchPins(files []ids.FileInfo) {
-	r.host.options.Files.Resolver.PrefetchPins(files)
+	r.host.options.Files.Resolver.PrefetchPins(files, ids.AnonymousCheck)
 }
 
 func (r *hostedReplica) PinFiles(files []ids.FileInfo, done func(error)) {

@@ -173,7 +173,7 @@ func (s *fileStore) deleteFile(file ids.FileInfo, epoch uint64) {
 	}
 }
 
-func (p *process) VerifyFiles(files []ids.FileInfo, done func(error)) {
+func (p *process) VerifyFiles(files []ids.FileInfo, _ ids.Check, done func(error)) {
 	p.site.files.fetchFiles(files, 0, func(failed []ids.FileInfo) { p.postTask(func() { done(newFileError(failed)) }) })
 }
 
