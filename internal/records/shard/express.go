@@ -119,6 +119,7 @@ func (x *expressReplicator) buildPiece(key ids.EnvelopeKey, steps []historyStep,
 			return index == len(steps) || needsCopy(steps[index-1]) && steps[index-1].location.Position != steps[index].location.Position
 		}
 		request.Copy = &ExpressCopy{EnvelopeKey: key[:], TakeoverDoubt: x.protocol.TakeoverDoubt}
+		request.Copy.DefersRetentionStart = x.machine.readCustodyRow(key).Policy.GetRetentionStartUnixMicro() != 0
 		if x.protocol.VoidsPeerCreates() {
 			request.Copy.VoidsCreatesAfter = new(x.protocol.MirrorPosition)
 		}

@@ -171,6 +171,7 @@ func (m *machine) storeExpressCopy(expressCopy *ExpressCopy) {
 		m.batch.Set(makeExpressKey(expressCopy.Position), mustEncode(expressCopy))
 		m.batch.Set(makeExpressEnvelopeKey(expressCopy.EnvelopeKey), []byte{1})
 		m.header.ExpressPosition = max(m.header.ExpressPosition, expressCopy.Position)
+		m.deferCopiedRetentionStart(expressCopy)
 	}
 }
 

@@ -43,6 +43,19 @@ func (m *machine) deferRetentionStart(key ids.EnvelopeKey, step *envelope.Step) 
 	}
 }
 
+// deferCopiedRetentionStart applies the change of deferRetentionStart ahead of the peer's log, which may never bring it.
+func (m *machine) deferCopiedRetentionStart(expressCopy *ExpressCopy) {
+	key := ids.EnvelopeKey(expressCopy.EnvelopeKey)
+	if !expressCopy.DefersRetentionStart || !m.isVersionActive(clusterversion.CorrectedRules) || m.histories.getCompactHistory(key).isPurged {
+		return
+	}
+	row := m.readCustodyRow(key)
+	previous := row.Policy
+	row.Policy = custody.Join(previous, &custody.Policy{RetentionStartUnixMicro: custody.UnknownRetentionStart})
+	m.indexRetentionStart(key, previous, row.Policy)
+	m.writeCustodyRow(key, row)
+}
+
 func (m *machine) startRetention(keys [][]byte) {
 	for _, key := range keys {
 		if subject := ids.EnvelopeKey(key); hasUnknownStart(m.readCustodyRow(subject).Policy) {

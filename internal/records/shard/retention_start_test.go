@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/custody"
@@ -74,4 +76,28 @@ func TestCreateWaitsOnlyIfADisputedTimeIsPastItsExpiry(t *testing.T) {
 	p.endDispute()
 	require.NotNil(t, p.submitCall(ids.SiteA, encodeWriteCall(newLifecycleAppend(0, 1)))[0].Receipt)
 	require.Equal(t, envelope.Status_STATUS_SENT, p.getEnvelope().state.GetStatus())
+}
+
+// The log never delivers the change of the policy that precedes the last step.
+func TestExpressCopyDefersTheStartOfRetention(t *testing.T) {
+	p := newDisputedPair(t)
+	p.lead = 24 * time.Hour
+	for stepIndex := range lifecycleLength {
+		require.NotNil(t, p.submitCall(ids.SiteA, encodeWriteCall(newLifecycleAppend(0, stepIndex)))[0].Receipt)
+	}
+	home, completed := p.groups[ids.SiteA].replicas[0].leader, p.getEnvelope()
+	steps := slices.Clone(completed.steps)
+	for index := range steps {
+		steps[index].location.Position += home.protocol.LogPosition // The peer has confirmed none of them.
+	}
+	request, end := home.express.buildPiece(completed.key, steps, 0)
+	require.Equal(t, lifecycleLength, end)
+
+	survivor := newMemoryMachine(ids.SiteB)
+	survivor.header.ClusterVersion = uint32(clusterversion.CorrectedRules)
+	survivor.commitCommand(&Command{ExpressCopies: []*ExpressCopy{request.Copy}})
+	survivor.commitCommand(&Command{Reseed: &Reseed{}})
+	require.Equal(t, envelope.Status_STATUS_COMPLETED, survivor.getFirstEnvelope().state.GetStatus())
+	require.True(t, hasUnknownStart(survivor.readCustodyRow(completed.key).Policy), "retention counts from the disputed time of the step")
+	require.NotNil(t, survivor.storage.Get(makeUnknownStartKey(completed.key)), "no leader would store the start")
 }
