@@ -30,4 +30,4 @@ The result is the one that a later mark would have had, so the rule is no wider.
 **Tests.** `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater`, `TestOldDiskThatIsCheckedBeforeAnyComparisonIsNeverProven`.
 
 **A flaky setup.** `TestDiskThatIsCheckedBeforeAnyComparisonIsProvenLater` failed in about 1 of 100 runs on a busy machine, each time without the stopped run's final counter at the witness. It stopped the node before the witness's first answer was saved,
-and by reading, a stop publishes nothing while its history is unsaved. The test now waits for that answer, and passed 3,600 times. A node that is stopped at such a moment only loses the proof, so it waits as after a power loss; that is unchanged.
+and the stop then [published no final counter](stop-publishes-no-final-counter.md). The test now waits for that answer, and passed 3,600 times.
