@@ -168,8 +168,11 @@ func (r *restore) checkEntry(ctx context.Context, entry repository.Entry, verifi
 			getPurgeTime(tombstone).Format(time.RFC3339))
 	}
 	if name, _ := entry.FindNewestBundle(); name.IsOpen && !r.options.IsDataLossConfirmed {
-		live, err := r.readLiveRecord(ctx, entry)
-		if err != nil {
+		var live *backupapi.Record
+		if err := r.retryWhileDisksAreFull(ctx, func() (err error) {
+			live, err = r.readLiveRecord(ctx, entry)
+			return err
+		}); err != nil {
 			return false, err
 		}
 		needsConfirmation = live.GetTombstone() == nil && !live.HasStep(name.Version, name.StepHash[:])

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	spacePollInterval = 5 * time.Second
+	spacePollInterval  = 5 * time.Second
+	envelopeRetryDelay = time.Second
 	// minResumeTimeout exceeds the time that a fenced site needs to resume once it has space.
 	minResumeTimeout = time.Minute
 )
@@ -54,15 +55,20 @@ func (r *restore) hasSiteOutage(ctx context.Context) bool {
 }
 
 // retryWhileDisksAreFull also covers a site that has fenced itself for lack of space, for which the cluster answers with other reasons than disk_full.
+// Without full disks, it repeats request for RetryTimeout after the answers that clusterapi.Client does not repeat.
 func (r *restore) retryWhileDisksAreFull(ctx context.Context, request func() error) error {
 	lastingReasons := []problem.Reason{problem.ReasonForked, problem.ReasonOriginDestroyed}
-	for {
+	for deadline := time.Now().Add(r.RetryTimeout); ; {
 		err := request()
 		reason := clusterapi.GetReason(err)
 		if reason == "" || slices.Contains(lastingReasons, reason) {
 			return err
 		}
+		mayRetry := clusterapi.IsEnvelopeUnavailable(err) && time.Now().Before(deadline)
 		isFull := r.hasRecentFullDisk(ctx) || reason == problem.ReasonDiskFull
+		if !isFull && mayRetry && clock.Sleep(ctx, envelopeRetryDelay) == nil {
+			continue
+		}
 		// A site fences itself before its status shows the cause.
 		if !isFull && (clock.Sleep(ctx, spacePollInterval) != nil || !r.hasRecentFullDisk(ctx)) {
 			return err
