@@ -5,6 +5,8 @@ import (
 	"fmt"
 )
 
+const obstacleUnsettledShards = "has shards that wait for disks, a confirmation or a merge; see 'serafin status'"
+
 // findServiceObstacle returns "" if the site can serve every shard and file group. The result completes "The site ...".
 // s may be nil, which is no obstacle.
 func (s *Summary) findServiceObstacle(shardCount int) string {
@@ -20,12 +22,24 @@ func (s *Summary) findServiceObstacle(shardCount int) string {
 	return ""
 }
 
+// findDoubtObstacle returns "" unless a shard is unsettled at peer and has no doubt at local. A drain would move that shard's
+// clients to a site that refuses them. The result completes "The site ..." for peer, which may be nil.
+func findDoubtObstacle(local, peer *Summary) string {
+	localShards := local.indexShards()
+	for index, summary := range peer.indexShards() {
+		if own := localShards[index]; !summary.IsSettled() && own.IsSettled() && own.Doubt == "" {
+			return obstacleUnsettledShards
+		}
+	}
+	return ""
+}
+
 // findRecoveryObstacle returns "" unless the site is kept from being in sync by a state that a catch-up does not end.
 // The result completes "The site ...". s may be nil.
 func (s *Summary) findRecoveryObstacle() string {
 	for _, summary := range s.indexShards() {
 		if !summary.IsSettled() {
-			return "has shards that wait for disks, a confirmation or a merge; see 'serafin status'"
+			return obstacleUnsettledShards
 		}
 	}
 	switch {

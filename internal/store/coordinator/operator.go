@@ -61,7 +61,7 @@ func (c *SiteController) checkPeerBeforeDrain() error {
 	if peer.isDraining() {
 		return problem.Errorf(problem.InvalidTransition, "site %[1]s is draining, so it cannot take over; run 'serafin site resume %[1]s' first", c.site.GetPeer())
 	}
-	if obstacle := peer.findServiceObstacle(c.options.ShardCount); obstacle != "" {
+	if obstacle := cmp.Or(peer.findServiceObstacle(c.options.ShardCount), findDoubtObstacle(c.status.collectSiteSummary(false), peer)); obstacle != "" {
 		return problem.Errorf(problem.InvalidTransition, "%s: site %s %s", storeapi.DetailDrainPostponed, c.site.GetPeer(), obstacle)
 	}
 	return nil
