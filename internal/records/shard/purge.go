@@ -7,6 +7,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/envelope"
+	"serafin.example/store/internal/records/crosssite"
 )
 
 // CodePurgeAllowed is the result of a dry run in place of an append. No client sees it.
@@ -133,13 +134,20 @@ func (e *operationEvaluator) evaluatePurge(o *operation) {
 	}
 }
 
+// isPurgeDecidedByDeclaration reports whether the only group that could void purge, or serve its envelope, is declared destroyed.
+// The next group of the peer is seeded with the purge. protocol may be nil.
+func isPurgeDecidedByDeclaration(protocol *crosssite.State, purge crosssite.StepLocation) bool {
+	return protocol.GetRecovery().GetIsPeerDestroyed() && purge.Position <= protocol.LogFloor
+}
+
 // answerPurged answers any operation on an envelope that has a purge, once the purge is final.
 func (e *operationEvaluator) answerPurged(o *operation, target *history) {
 	failure := problem.Permanentf(problem.Purged, "envelope %s was purged", target.key.GetID())
 	if isCreate(o.Request) && target.steps[0].fingerprint != newRequestDigest(o.Request.Fingerprint) {
 		failure = e.newKeyReusedError(o)
 	}
-	if target.isPurged {
+	// The 204 of a purge promises a copy at the peer, so it still waits after a declaration.
+	if target.isPurged || isPurgeDecidedByDeclaration(e.protocol, *target.purge) && o.Kind != OperationKind_OPERATION_KIND_PURGE {
 		e.operations.failOperation(o, failure)
 		return
 	}

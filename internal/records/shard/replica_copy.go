@@ -238,6 +238,9 @@ func (s *ReplicaCopy) ReadEnvelope(key ids.EnvelopeKey) SourceEnvelope {
 		if finality := s.getFinality(loaded.getBirth(), stored); loaded.isPurged {
 			result.Tombstone, result.PurgeFinality = Branch{stored}, FinalityFinal
 		} else if loaded.purge != nil {
+			if isPurgeDecidedByDeclaration(s.logged.Protocol, *loaded.purge) {
+				finality = max(finality, FinalityLogged)
+			}
 			result.Tombstone, result.PurgeFinality = Branch{newTombstone(loaded.steps[0].fingerprint[:], key.GetOrigin(), 0)}, finality
 			result.PurgeStep, result.PurgeEvent = stored, newPurgeEvent(stored, loaded.state.GetStatus())
 		} else {
