@@ -28,4 +28,4 @@ itself left the site without a majority for over 1 s, as an outage does.
 
 **Cost.** Signing pauses for the whole check instead of 1 s. With syncs of 100 ms and a slow or silent witness, the test's longest waits were 2.3 to 5.0 s, of which up to 4 s precede the check.
 
-**Also seen.** If the witness is down too, the restarted voter waits for the silent one or for `site recover`. Its shard has no leader meanwhile, and refuses writes at both sites. That is three faults, and was so before.
+**Also seen.** If the witness is down too, the restarted voter waits for the silent one or for `site recover`. Its shard has no leader meanwhile, and refuses writes at both sites. That is three faults, and [open](leaderless-shard-blocks-creates.md).
