@@ -12,21 +12,17 @@
 
 **Cost.** The first machine joins only after `node add` is repeated for it.
 
-## EE8, open: the operator directory is an old copy too
+## EE8: the operator directory is an old copy too
 
 **Found by** a developer, a model, who checked what the fix of OT5 had left.
 
-Nothing then knows the name, so two machines get certificates for it. What happens if both start was not run.
+**Cause.** Nothing then knew the name, so two machines got certificates for it.
 
-**Why it is open.** Every record of the invitation is gone. Names are consecutive numbers, and random ones would only make a collision rare. A joining node's addresses cannot be compared
-with its invitation, because the topology file may override them. Binding an invitation to its certificate needs a new field in the site map and a new rule of admission, and was not built.
+**Fix.** From cluster version 6, the highest invited number of each site travels with the rosters to the other site and the witness, and `node add` continues after it.
+It merges by its maximum, and so needs no version. It is lost only if all processes and the operator directory are restored, or if no other process was reachable between the invitation and the restore.
 
-That binding was examined on paper. It would refuse the first machine, but both would still get the name, so the test below would still fail. It also has three open points:
+**Rejected on paper.** Binding an invitation to its certificate would refuse the first machine, but both would still get the name, and the binding would have to survive a repeat, a renewal and a replaced machine.
 
-- `node add` invites the machine before it issues the certificate, and a repeat issues another. The invitation would have to follow, or the repeat would lock out a directory that was already copied.
-- A renewed certificate must still join, so the binding needs a value that survives renewal.
-- Once the second machine is a member, the invitation is gone, and the first looks like that member with a new disk. The member's record would need the binding too, and a replaced machine a way to keep it.
+**Test.** `TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName` now runs on processes. Its earlier form called `chooseNodeID` twice with equal state, which left no place for any record.
 
-The [check for a running copy](stale-clone-stops-the-original.md) was not tested with two such machines.
-
-**Test.** `TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName` is expected to fail.
+**Cost.** One exchange of rosters with every process for each `node add`, and a field in `members.json`. After both restores the first machine needs a new `node add`, and gets a new name.

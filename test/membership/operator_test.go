@@ -3,6 +3,7 @@ package membership
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/cluster/config"
+	"serafin.example/store/internal/cluster/membership"
 	"serafin.example/store/internal/cluster/membership/nodeapi"
 	"serafin.example/store/internal/cluster/sitemap"
 	"serafin.example/store/internal/dev/devcluster"
@@ -90,6 +92,35 @@ func TestOperatorDirectoryIssuesNodes(t *testing.T) {
 	file, err := clusterfile.Read(filepath.Join(directory, clusterfile.Name))
 	require.NoError(t, err)
 	require.Len(t, file.Nodes, 6)
+}
+
+func TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	configDirectory := filepath.Join(cluster.Directory, "config")
+	// Each call uses a new copy of the operator directory from before the first invitation.
+	addMachine := func(host string) string {
+		var added struct{ Node string }
+		operatorDirectory := t.TempDir()
+		require.NoError(t, os.CopyFS(operatorDirectory, os.DirFS(filepath.Join(configDirectory, provision.OperatorDirectoryName))))
+		require.NoError(t, runNodeCommand(t, operatorDirectory, &added, "add", "--output-dir", t.TempDir(), "a", host, "api-port=1", "peer-port=2"))
+		return added.Node
+	}
+	require.Equal(t, "a4", addMachine("127.0.0.4"))
+	cluster.WaitUntil("the witness has stored the invitation", func() error {
+		content, err := os.ReadFile(filepath.Join(configDirectory, "witness", membership.FileName))
+		if err == nil && !bytes.Contains(content, []byte("highest_invited_numbers")) {
+			return errors.New("its roster file has no invited number")
+		}
+		return err
+	})
+	cluster.ApplyFaults("wipe a")
+	for _, node := range []string{"a1", "a2", "a3"} {
+		require.NoError(t, os.Remove(filepath.Join(configDirectory, node, membership.FileName)))
+	}
+	cluster.ApplyFaults("start a")
+	cluster.WaitUntilHealthy()
+	require.Equal(t, "a5", addMachine("127.0.0.5"))
 }
 
 func TestRebuiltSiteReissuesNoInvitedName(t *testing.T) {

@@ -57,7 +57,7 @@ func chooseNodeID(site *nodeapi.SiteNodes, machine provision.Machine, issuedAddr
 		}
 		used = append(used, id)
 	}
-	highest := slices.Max(append(used, ids.NewNodeID(machine.Site, 0)))
+	highest := slices.Max(append(used, ids.NewNodeID(machine.Site, site.HighestInvitedNumber)))
 	if highest.GetNumber() == math.MaxUint16 {
 		return 0, fmt.Errorf("site %s has used all node numbers", machine.Site)
 	}

@@ -46,6 +46,8 @@ type document struct {
 	ClusterID     string `json:"cluster_id"`
 	// Sites is indexed by ids.Site.
 	Sites [2]Roster `json:"sites"`
+	// HighestInvitedNumbers has the results of GetHighestInvitedNumber, which are 0 before cluster version 6.
+	HighestInvitedNumbers [2]uint16 `json:"highest_invited_numbers,omitzero"`
 }
 
 func (d *document) validate(clusterID string) error {
@@ -72,6 +74,8 @@ type Directory struct {
 	cluster    *config.Cluster
 	paths      []string
 	sites      [2]atomic.Pointer[siteState]
+	// highestInvitedNumbers is indexed by ids.Site.
+	highestInvitedNumbers [2]atomic.Uint32
 
 	// mutex serializes changes and the calls of subscribers.
 	mutex       sync.Mutex
@@ -90,7 +94,7 @@ func Open(fileSystem vfs.FS, cluster *config.Cluster, directories ...string) (*D
 	for _, directory := range directories {
 		path := filepath.Join(directory, FileName)
 		d.paths = append(d.paths, path)
-		d.applyRosters(readFile(fileSystem, path, cluster.ID).Sites)
+		d.applyDocument(readFile(fileSystem, path, cluster.ID).document)
 	}
 	return d, nil
 }
@@ -132,15 +136,27 @@ func (d *Directory) Subscribe(onChange func()) {
 
 // InstallRoster merges roster with the known one, and stores the result if it is new.
 func (d *Directory) InstallRoster(site ids.Site, roster Roster) {
-	var rosters [2]Roster
-	rosters[site] = roster
-	d.installRosters(rosters)
+	var change document
+	change.Sites[site] = roster
+	d.installRosters(change)
 }
 
-func (d *Directory) installRosters(rosters [2]Roster) {
+// RecordInvitation passes the number of node to all processes, so that it outlives the disks of its site.
+func (d *Directory) RecordInvitation(node ids.NodeID) {
+	var change document
+	change.HighestInvitedNumbers[node.GetSite()] = node.GetNumber()
+	d.installRosters(change)
+}
+
+// GetHighestInvitedNumber returns the highest node number that a process has recorded for a storage site, or 0.
+func (d *Directory) GetHighestInvitedNumber(site ids.Site) uint16 {
+	return uint16(d.highestInvitedNumbers[site].Load())
+}
+
+func (d *Directory) installRosters(received document) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if !d.applyRosters(rosters) {
+	if !d.applyDocument(received) {
 		return
 	}
 	slog.Info("membership changed", "site_a", d.GetNodeIDs(ids.SiteA), "site_b", d.GetNodeIDs(ids.SiteB))
@@ -148,8 +164,12 @@ func (d *Directory) installRosters(rosters [2]Roster) {
 	d.subscribers.NotifySubscribers()
 }
 
-func (d *Directory) applyRosters(rosters [2]Roster) (hasChanged bool) {
-	for site, roster := range rosters {
+func (d *Directory) applyDocument(received document) (hasChanged bool) {
+	for site, roster := range received.Sites {
+		if number := received.HighestInvitedNumbers[site]; number > d.GetHighestInvitedNumber(ids.Site(site)) {
+			d.highestInvitedNumbers[site].Store(uint32(number))
+			hasChanged = true
+		}
 		known := d.GetRoster(ids.Site(site))
 		if merged := mergeRosters(*known, roster); merged.Version > known.Version {
 			d.setRoster(ids.Site(site), merged)
@@ -163,16 +183,22 @@ func (d *Directory) setRoster(site ids.Site, roster Roster) {
 	d.sites[site].Store(&siteState{roster, roster.GetNodeIDs()})
 }
 
-// versions holds a Roster.Version per site.
-type versions [2]uint64
+// versions holds a Roster.Version and a highest invited number per site.
+type versions struct {
+	rosters               [2]uint64
+	highestInvitedNumbers [2]uint16
+}
 
-func (d *document) getVersions() versions { return versions{d.Sites[0].Version, d.Sites[1].Version} }
+func (d *document) getVersions() versions {
+	return versions{[2]uint64{d.Sites[0].Version, d.Sites[1].Version}, d.HighestInvitedNumbers}
+}
 
 // newDocument returns the rosters that are newer than known.
 func (d *Directory) newDocument(known versions) *document {
 	result := &document{FormatVersion: formatVersion, ClusterID: d.cluster.ID}
 	for site := range result.Sites {
-		if roster := d.GetRoster(ids.Site(site)); roster.Version > known[site] {
+		result.HighestInvitedNumbers[site] = d.GetHighestInvitedNumber(ids.Site(site))
+		if roster := d.GetRoster(ids.Site(site)); roster.Version > known.rosters[site] {
 			result.Sites[site] = *roster
 		}
 	}

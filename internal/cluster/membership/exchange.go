@@ -67,7 +67,7 @@ func (d *Directory) installDocument(payload []byte) (versions, error) {
 	if err := received.validate(d.cluster.ID); err != nil {
 		return versions{}, err
 	}
-	d.installRosters(received.Sites)
+	d.installRosters(received)
 	return received.getVersions(), nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cluster/config"
@@ -33,6 +34,11 @@ func (m *Manager) handleCacheChange() {
 func (m *Manager) publishRoster() {
 	if record := m.cache.getRecord(); record != nil {
 		m.options.Members.InstallRoster(m.self.GetSite(), record.getRoster())
+		for _, invited := range record.Invited {
+			if m.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) {
+				m.options.Members.RecordInvitation(ids.NodeID(invited.Node))
+			}
+		}
 	}
 }
 

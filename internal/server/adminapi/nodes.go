@@ -99,6 +99,7 @@ func (s *NodeServer) confirmChange(writer http.ResponseWriter, err error) error 
 func (s *NodeServer) describeSite() *nodeapi.SiteNodes {
 	current := s.SiteMap.GetMap()
 	site := &nodeapi.SiteNodes{Site: s.Site.String(), Removed: append([]ids.NodeID{}, current.GetRemovedNodes()...)}
+	site.HighestInvitedNumber = s.Members.GetHighestInvitedNumber(s.Site)
 	site.MovingShards, site.MovingFileGroups = current.CountMoves()
 	for _, member := range current.GetMembers() {
 		member.Node = s.resolveAddresses(member.Node)

@@ -28,6 +28,8 @@ type SiteNodes struct {
 	MovingFileGroups int          `json:"moving_file_groups"`
 	// PeerNodes holds the members of the other site, as far as this site knows them.
 	PeerNodes []config.Node `json:"peer_nodes"`
+	// HighestInvitedNumber includes the invitations that this site has forgotten and another process remembers.
+	HighestInvitedNumber uint16 `json:"highest_invited_number,omitempty"`
 }
 
 // NodeStatus describes a member or an invited node.
