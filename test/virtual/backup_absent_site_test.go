@@ -9,7 +9,6 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/backup"
 	"serafin.example/store/internal/dev/history"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 )
 
@@ -34,15 +33,22 @@ func TestComparisonIsCompleteWithoutEnvelopeOfUnreachableSite(t *testing.T) {
 }
 
 func TestRunIsCompleteBesideTentativeCreateOfIsolatedSite(t *testing.T) {
-	knownbug.ExpectFailure(t, "JQ5", "the run is not complete")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		f, document := newBackupFixture(t), history.NewFile(scenario.SmallFileSize)
 		s.WaitForSuccess("a", s.NewCreate(document))
 		f.runBackup(s.Cluster)
 		s.InjectFaults("cut a witness", "cut a b")
-		s.SendOnce("a", s.NewCreate(document))
+		create := s.SendOnce("a", s.NewCreate(document))
+		require.True(t, create.IsSuccess(), "%s", create)
 		time.Sleep(6 * time.Second)
 		_, err := f.newSession(s.Cluster).RunBackup(t.Context(), backup.RunOptions{})
 		require.NoError(t, err, "the run is not complete")
+		require.Len(t, f.findEnvelopeObjectKeys(create.EnvelopeID), 1, "a complete run lacks an acknowledged create")
+		f.requireNothingMissed(s.Cluster)
+
+		s.InjectFaults("heal")
+		s.ViewEnvelope("b", create.EnvelopeID)
+		require.EqualValues(t, 1, f.runBackup(s.Cluster)[backup.OutcomeStored], "the step after the create")
+		f.requireNothingMissed(s.Cluster)
 	}, withOneShard)
 }

@@ -217,6 +217,34 @@ func (s *shardRun) retryPendingTasks(ctx context.Context, site ids.Site, stored 
 	return s.finishBatch(ctx, site)
 }
 
+// storeUnreadableCreates requires areScansComplete. No site can give a fresh read of a create that an isolated site has
+// acknowledged, but the scans show that no later step was final.
+func (s *shardRun) storeUnreadableCreates(ctx context.Context, site ids.Site) error {
+	for key, task := range s.pendingTasks {
+		origin, failure := key.GetOrigin(), task.failure
+		if clusterapi.GetReason(failure) != problem.ReasonHomeUnreachable || task.listedVersions[origin] != 1 || task.listedVersions[origin.GetPeer()] > 1 {
+			continue
+		}
+		delete(s.pendingTasks, key)
+		s.batch[key] = task
+		if err := s.startJob(ctx, key, func() error {
+			entry, err := s.readEntryUnlessListed(ctx, key, nil)
+			if err != nil || !entry.IsEmpty() {
+				return cmp.Or(err, failure)
+			}
+			record, err := s.Cluster.ReadCreate(ctx, key)
+			if err != nil || record == nil {
+				return cmp.Or(ctx.Err(), failure)
+			}
+			task.readVersion = getReadVersion(record)
+			return s.copyEnvelope(ctx, origin, entry, record)
+		}); err != nil {
+			return err
+		}
+	}
+	return s.finishBatch(ctx, site)
+}
+
 func (s *shardRun) listPendingEnvelopes() (pending []repository.PendingEnvelope) {
 	for key, task := range s.pendingTasks {
 		pending = append(pending, repository.PendingEnvelope{Key: key[:], ListedVersions: task.listedVersions, IsUnreadable: task.failure != nil})

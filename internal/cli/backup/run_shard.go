@@ -32,7 +32,9 @@ type shardRun struct {
 	retainedPurges map[ids.EnvelopeKey]repository.Entry
 	// gaps is indexed by site.
 	gaps [2]clusterapi.ScanGaps
-	jobs sync.WaitGroup
+	// areScansComplete means that both sites have listed every step that was final when the run began.
+	areScansComplete bool
+	jobs             sync.WaitGroup
 
 	mutex sync.Mutex
 	// undatedPurges holds the purged envelopes that have bundles, until the time of each purge is known.
@@ -55,6 +57,9 @@ func (r *run) backUpShard(ctx context.Context, shard ids.Shard, stored repositor
 	site, err := s.scanBothSites(ctx)
 	if err == nil {
 		err = s.retryPendingTasks(ctx, site, stored.Pending)
+	}
+	if err == nil && s.areScansComplete {
+		err = s.storeUnreadableCreates(ctx, site)
 	}
 	if err == nil && r.options.ignoresCursors() {
 		err = s.correctRetainedPurges(ctx)
@@ -92,6 +97,7 @@ func (s *shardRun) scanBothSites(ctx context.Context) (ids.Site, error) {
 				s.warnOfSite(peer, failures[peer])
 			}
 			s.reportGaps(isScanned)
+			s.areScansComplete = isScanned == [2]bool{true, true} && s.gaps == [2]clusterapi.ScanGaps{}
 			return ids.Site(index), nil
 		}
 		if !time.Now().Before(deadline) || clock.Sleep(ctx, shardRetryDelay) != nil {

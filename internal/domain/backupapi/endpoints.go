@@ -33,6 +33,8 @@ const (
 	ComparisonHeader = "Serafin-Backup-Comparison"
 	// UndecidedPurgeHeader asks for the steps of an envelope instead of 503 if its purge awaits a site that is gone.
 	UndecidedPurgeHeader = "Serafin-Backup-Undecided-Purge"
+	// CreateOnlyParameter is the query parameter that asks for the final first step of an envelope instead of a fresh read.
+	CreateOnlyParameter = "create_only"
 	// SignatureParameter is the query parameter without which a Record that has no seal is not restored.
 	SignatureParameter = "signature"
 	// HashParameter is the query parameter for the SHA-256 of a file.

@@ -144,8 +144,13 @@ func (s *BackupServer) scanShard(writer http.ResponseWriter, request *http.Reque
 	return writeMessage(writer, page)
 }
 
-func (s *BackupServer) readRecord(writer http.ResponseWriter, request *http.Request, key ids.EnvelopeKey) error {
-	record, err := s.Store.ReadBackupRecord(request.Context(), key, request.Header.Get(backupapi.UndecidedPurgeHeader) != "")
+func (s *BackupServer) readRecord(writer http.ResponseWriter, request *http.Request, key ids.EnvelopeKey) (err error) {
+	var record *backupapi.Record
+	if request.URL.Query().Has(backupapi.CreateOnlyParameter) {
+		record, err = s.Store.ReadBackupCreate(request.Context(), key)
+	} else {
+		record, err = s.Store.ReadBackupRecord(request.Context(), key, request.Header.Get(backupapi.UndecidedPurgeHeader) != "")
+	}
 	if failure, ok := errors.AsType[*problem.Error](err); ok && failure.Reason == problem.ReasonEnvelopeMissing {
 		return problem.Errorf(problem.NotFound, "%s", failure.Detail)
 	} else if err != nil {

@@ -56,6 +56,19 @@ func (s *EnvelopeService) ReadBackupRecord(ctx context.Context, key ids.Envelope
 	return record, nil
 }
 
+// ReadBackupCreate returns the first step of an envelope once it is final at this site. The envelope may have later steps at either site.
+func (s *EnvelopeService) ReadBackupCreate(ctx context.Context, key ids.EnvelopeKey) (*backupapi.Record, error) {
+	if err := s.checkNotFencedOrIsolated(); err != nil {
+		return nil, err
+	}
+	page, err := s.readRecordPage(ctx, key, &shard.RecordRange{LastVersion: 1}, 0)
+	if err != nil {
+		return nil, err
+	}
+	steps, err := page.DecodeBackupSteps()
+	return &backupapi.Record{EnvelopeKey: key[:], Steps: steps}, err
+}
+
 // readTombstone takes an envelope whose purge is final.
 func (s *EnvelopeService) readTombstone(ctx context.Context, key ids.EnvelopeKey) (*backupapi.Tombstone, error) {
 	page, err := s.ScanShard(ctx, s.getShard(key), &backupapi.ScanRequest{Start: key[:], Limit: 1})

@@ -158,6 +158,12 @@ func (c *Client) ReadRecordAtSite(ctx context.Context, site ids.Site, key ids.En
 	return c.requestRecord(ctx, key, request{path: getEnvelopePath(key), site: site, isPinned: true, maxRetryTime: siteRetryTime})
 }
 
+// ReadCreate returns the final first step at the envelope's origin, which need not be the newest. Release 0.3 answers as for ReadRecordAtSite.
+func (c *Client) ReadCreate(ctx context.Context, key ids.EnvelopeKey) (*backupapi.Record, error) {
+	path := getEnvelopePath(key) + "?" + backupapi.CreateOnlyParameter + "=true"
+	return c.requestRecord(ctx, key, request{path: path, site: key.GetOrigin(), isPinned: true, maxRetryTime: siteRetryTime})
+}
+
 func (c *Client) requestRecord(ctx context.Context, key ids.EnvelopeKey, r request) (record *backupapi.Record, _ error) {
 	err := c.exchangeMessages(ctx, r, func(encoded []byte) error {
 		record = &backupapi.Record{}
