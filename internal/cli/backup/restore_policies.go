@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/backup/repository"
 	"serafin.example/store/internal/domain/backupapi"
@@ -26,7 +27,7 @@ func (r *restore) importPolicies(ctx context.Context, cluster backupapi.Cluster)
 		if policy, err = r.omitHoldsBeforePurge(ctx, subject, policy.OmitReleases()); err != nil || policy.SizeVT() == 0 {
 			return err
 		}
-		return r.retryWhileDisksAreFull(ctx, func() error { return r.importPolicy(ctx, subject, policy, cluster.ID != r.source.ClusterID) })
+		return r.retryWhileDisksAreFull(ctx, func() error { return r.importPolicy(ctx, subject, policy, cluster) })
 	})
 }
 
@@ -56,13 +57,20 @@ func (r *restore) omitHoldsBeforePurge(ctx context.Context, subject ids.Envelope
 	return policy, nil
 }
 
-func (r *restore) importPolicy(ctx context.Context, subject ids.EnvelopeKey, policy *custody.Policy, isOtherCluster bool) error {
-	result, err := r.Cluster.RestorePolicy(ctx, subject, policy)
+func (r *restore) importPolicy(ctx context.Context, subject ids.EnvelopeKey, policy *custody.Policy, cluster backupapi.Cluster) error {
+	sendPolicy := func(sent *custody.Policy) (*custody.Policy, error) {
+		// A node of release 0.3 would pass the placements on, and an upgraded leader would wait for cluster version 6.
+		if cluster.ClusterVersion < clusterversion.CorrectedRules {
+			sent = sent.ConvertToLegacy()
+		}
+		return r.Cluster.RestorePolicy(ctx, subject, sent)
+	}
+	result, err := sendPolicy(policy)
 	if err != nil {
 		return err
 	}
-	if reassigned := policy.ReassignOutrankedPlacements(result, xxh3.HashString(r.source.ClusterID)); isOtherCluster && len(reassigned.Restrictions) > 0 {
-		if result, err = r.Cluster.RestorePolicy(ctx, subject, reassigned); err != nil {
+	if reassigned := policy.ReassignOutrankedPlacements(result, xxh3.HashString(r.source.ClusterID)); cluster.ID != r.source.ClusterID && len(reassigned.Restrictions) > 0 {
+		if result, err = sendPolicy(reassigned); err != nil {
 			return err
 		}
 	}

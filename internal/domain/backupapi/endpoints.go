@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 )
 
@@ -52,6 +53,8 @@ type Cluster struct {
 	EarliestTime time.Time `json:"earliest_time,omitzero"`
 	// IsTimeDisputed means that the true time may be before or after Time. Release 0.3 omits it.
 	IsTimeDisputed bool `json:"time_disputed,omitzero"`
+	// ClusterVersion is the active one. Release 0.3 omits it.
+	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 	// RestoringRepositoryID is empty unless a full restore is unfinished.
 	RestoringRepositoryID string `json:"restoring_repository_id,omitempty"`
 }

@@ -16,6 +16,7 @@ func (n *node) getBackupRoutes() []api.Route {
 			return backupapi.Cluster{
 				ID: n.process.ID, ShardCount: n.process.ShardCount, SealKeys: n.keys.GetSealKeys(), Time: n.clock.GuessTime().UTC(),
 				EarliestTime: n.clock.GetEarliestTime().UTC(), IsTimeDisputed: !isCertain, RestoringRepositoryID: n.keys.GetRestoringRepositoryID(),
+				ClusterVersion: n.process.ClusterVersion.GetActive(),
 			}
 		},
 	}
