@@ -93,4 +93,4 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 
 ### Not measured
 
-The freshness rounds ran at 2 x 40 nodes only in virtual time, and the outside round not at all. The rates of cleanup, erasure and the archive were not measured again.
+The rates of cleanup, erasure and the archive were not measured again.
