@@ -56,7 +56,7 @@ func NewHost(options Options) (*Host, error) {
 	if options.RetainedLogEntries == 0 {
 		options.RetainedLogEntries = defaultRetainedLogEntries
 	}
-	h := &Host{options: options, ticker: newTicker(), snapshotSendSlots: make(chan struct{}, maxOutgoingSnapshots)}
+	h := &Host{options: options, ticker: newTicker(options.Transport.ExtendTimeout), snapshotSendSlots: make(chan struct{}, maxOutgoingSnapshots)}
 	h.tickWriter = newTickWriter()
 	h.logWrites = &logWriteBack{queue: writeQueue{db: options.DB}}
 	var err error

@@ -171,7 +171,7 @@ func (g *Group) tickLeader() {
 }
 
 func (g *Group) tickFollower() {
-	if silence := clock.ReadClock() - g.quiescence.leaderContactTime; g.leader != raft.None && silence > overdueTimeout {
+	if silence := clock.ReadClock() - g.quiescence.leaderContactTime; g.leader != raft.None && silence > g.host.options.Transport.ExtendTimeout(overdueTimeout) {
 		switch {
 		case !g.isUp(g.leader):
 			g.replaceLeader()

@@ -18,12 +18,19 @@ const (
 // ticker ticks the subscribed groups at the same moment, so that their heartbeats share writes. It has
 // no timer while it has no subscriber. A paused process gets one tick on resumption, not all it missed.
 type ticker struct {
+	extendTimeout func(time.Duration) time.Duration
+
 	mutex       sync.Mutex
 	subscribers map[*mailbox]struct{}
 	isScheduled bool
 }
 
-func newTicker() *ticker { return &ticker{subscribers: map[*mailbox]struct{}{}} }
+func newTicker(extendTimeout func(time.Duration) time.Duration) *ticker {
+	return &ticker{extendTimeout: extendTimeout, subscribers: map[*mailbox]struct{}{}}
+}
+
+// getInterval exceeds tickInterval in a process that waits for its cores, so that the election timeout grows with the other timeouts.
+func (t *ticker) getInterval() time.Duration { return t.extendTimeout(electionTimeout) / electionTicks }
 
 func (t *ticker) setSubscribed(subscriber *mailbox, isSubscribed bool) {
 	t.mutex.Lock()
@@ -35,7 +42,7 @@ func (t *ticker) setSubscribed(subscriber *mailbox, isSubscribed bool) {
 	t.subscribers[subscriber] = struct{}{}
 	if !t.isScheduled {
 		t.isScheduled = true
-		eventloop.AfterFunc(tickInterval, t.postTicks)
+		eventloop.AfterFunc(t.getInterval(), t.postTicks)
 	}
 }
 
@@ -46,6 +53,6 @@ func (t *ticker) postTicks() {
 		subscriber.postSignal(signalTick)
 	}
 	if t.isScheduled = len(t.subscribers) > 0; t.isScheduled {
-		eventloop.AfterFunc(tickInterval, t.postTicks)
+		eventloop.AfterFunc(t.getInterval(), t.postTicks)
 	}
 }

@@ -9,13 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
 )
 
 // The nodes of site a run one at a time, as many idle nodes do on few cores. Each sees its own delay, and none has failed.
 func TestNodesThatShareACoreDoNotKeepReportingEachOtherAsDown(t *testing.T) {
-	knownbug.AllowFailure(t, "GT9", "the verdicts keep changing")
 	const timeSlice, roundCount = 700 * time.Millisecond, 2
 	nodes := []string{"a1", "a2", "a3"}
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 1})

@@ -53,7 +53,8 @@ func (e *environment) serveObservations(readCPUTimes func() pacing.CPUTimes) {
 			return
 		}
 		isDegraded := requested.Reason != ""
-		if !isDegraded && int64(clock.ReadClock()) < busyEndTime.Load() || requested.isExplainedBy(e.Nodes.GetMedianCallLatency(request.From)) {
+		isBusy := int64(clock.ReadClock()) < busyEndTime.Load() || e.Transport.HasSchedulingDelay()
+		if !isDegraded && isBusy || requested.isExplainedBy(e.Nodes.GetMedianCallLatency(request.From)) {
 			request.Answer(json.Marshal(observation{Latencies: "not measured, because the observer is as busy"}))
 			return
 		}

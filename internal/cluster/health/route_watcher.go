@@ -158,7 +158,7 @@ func (w *routeWatcher) checkRoute(ctx context.Context) routeState {
 	if w.site != ids.SiteWitness && w.Liveness.IsPeerSiteGone() {
 		return routeUnknown
 	}
-	ctx, cancel := context.WithTimeout(ctx, routeCheckTimeout)
+	ctx, cancel := context.WithTimeout(ctx, w.Transport.ExtendTimeout(routeCheckTimeout))
 	defer cancel()
 	initialReplyCount := w.replyCount.Load()
 	targets, isAnyReplyEnough := w.sampleTargets()
@@ -176,7 +176,7 @@ func (w *routeWatcher) checkRoute(ctx context.Context) routeState {
 		}()
 	}
 	startTime := time.Now()
-	isReachedByOthers := w.pingIndirectly(ctx, targets) && clock.Sleep(ctx, w.getSilence(time.Since(startTime))) == nil && w.pingIndirectly(ctx, targets)
+	isReachedByOthers := w.pingIndirectly(ctx, targets) && clock.Sleep(ctx, w.Transport.ExtendTimeout(w.getSilence(time.Since(startTime)))) == nil && w.pingIndirectly(ctx, targets)
 	switch {
 	case hasTargetAnswered.Load() || isAnyReplyEnough && w.replyCount.Load() != initialReplyCount:
 		return routeWorking

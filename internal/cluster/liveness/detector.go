@@ -271,6 +271,7 @@ func (d *detector) advanceTick(clockTick int) {
 	}
 	d.starvation.advanceTicks(elapsedTicks)
 	if d.plannedClockTick != 0 {
+		d.starvation.schedulingDelay.recordLateTick(clockTick - d.plannedClockTick)
 		d.site.recordOwnStall(clockTick - d.plannedClockTick)
 		d.peer.recordOwnStall(clockTick - d.plannedClockTick)
 	}

@@ -204,6 +204,7 @@ func (m *Monitor) advanceTick() {
 		m.copyOwnVerdicts(d)
 		d.peer.recordTraffic(m.options.Transport.TakePeerTraffic())
 		d.advanceTick(clockTick)
+		m.options.Transport.SetTimeoutExtension(time.Duration(d.starvation.schedulingDelay.getExtensionTicks()) * tickInterval)
 	})
 }
 
@@ -382,7 +383,7 @@ func (m *Monitor) runEffects(output effects, snapshot table) {
 	sendTime := time.Now()
 	for _, sent := range output.probes {
 		var payload []byte
-		timeout := probeTimeout
+		timeout := network.ExtendTimeout(probeTimeout)
 		if m.isInSite(sent.node) {
 			payload = make([]byte, siteHeartbeatSize)
 			copy(payload, encodeDigest(snapshot))

@@ -115,15 +115,23 @@ func (p *prober) getOverdueTicks(t *target) int {
 	}
 	overdueTicks := t.awaitedTicks - roundTripCount*p.roundTripTicks
 	if !p.config.isRemote {
-		overdueTicks -= p.timeoutExtension.getTicks()
+		overdueTicks -= max(p.timeoutExtension.getTicks(), p.starvation.schedulingDelay.getExtensionTicks())
 	}
 	return overdueTicks
+}
+
+// getSuspicionTicks is getOverdueTicks less the extension for the scheduling delay, which at the peer site is otherwise a part of the silence.
+func (p *prober) getSuspicionTicks(t *target) int {
+	if p.config.isRemote {
+		return p.getOverdueTicks(t) - p.starvation.schedulingDelay.getExtensionTicks()
+	}
+	return p.getOverdueTicks(t)
 }
 
 // isTimedOut applies the timeout extension to a node of the peer site, but only until it is silent.
 func (p *prober) isTimedOut(t *target) bool {
 	if p.config.isRemote {
-		return p.getOverdueTicks(t) >= min(p.config.timeoutTicks+p.timeoutExtension.getTicks(), p.config.silenceTicks)
+		return p.getSuspicionTicks(t) >= min(p.config.timeoutTicks+p.timeoutExtension.getTicks(), p.config.silenceTicks)
 	}
 	return p.getOverdueTicks(t) >= p.config.timeoutTicks
 }
@@ -161,7 +169,7 @@ func (p *prober) needsEveryTick() bool {
 // causesSweep reports whether the reply of t is so late that the other nodes must be probed. Their silence
 // counts only from their probes, so this sets the time of the verdict on a peer site.
 func (p *prober) causesSweep(t, partner *target) bool {
-	overdueTicks := p.getOverdueTicks(t)
+	overdueTicks := p.getSuspicionTicks(t)
 	return t == partner && overdueTicks >= p.config.sweepTicks ||
 		p.config.isRemote && !t.isUnreachable && (t.isSuspected && overdueTicks >= suspectSweepTicks || t.isReported && p.haveRepliesStopped())
 }
@@ -187,7 +195,7 @@ func (p *prober) advanceTicks(clockTick, elapsedTicks int) {
 			}
 			needsSweep = needsSweep || p.causesSweep(t, partner)
 			t.isUnreachable = t.isUnreachable || p.isTimedOut(t)
-			if (!t.isUnreachable || partner == nil) && p.getOverdueTicks(t) >= suspectSweepTicks {
+			if (!t.isUnreachable || partner == nil) && p.getSuspicionTicks(t) >= suspectSweepTicks {
 				p.output.isSiteLate[t.node.GetSite()] = true
 			}
 		}

@@ -25,6 +25,7 @@ type starvation struct {
 	// remainingWidespreadTicks is positive after this node, or a third of a site, has stalled. Fewer
 	// nodes cannot cause either decision, so their stalls alone extend nothing.
 	remainingWidespreadTicks int
+	schedulingDelay          schedulingDelay
 }
 
 func isStarvationStall(stallTicks int) bool {
@@ -63,15 +64,17 @@ func (s *starvation) recordStall(stallTicks int) {
 }
 
 func (s *starvation) advanceTicks(elapsedTicks int) {
+	s.schedulingDelay.advanceTicks(elapsedTicks)
 	s.remainingTicks = max(s.remainingTicks-elapsedTicks, 0)
 	s.remainingWidespreadTicks = max(s.remainingWidespreadTicks-elapsedTicks, 0)
 	s.ticksSinceStall = min(s.ticksSinceStall+elapsedTicks, outageTicks)
 }
 
-// getExtensionTicks returns twice the recent stalled time beyond toleratedStallTicks.
+// getExtensionTicks returns twice the recent stalled time beyond toleratedStallTicks, and at least the extension for the scheduling delay.
 func (s *starvation) getExtensionTicks() int {
+	ownTicks := s.schedulingDelay.getExtensionTicks()
 	if s.remainingWidespreadTicks == 0 {
-		return 0
+		return ownTicks
 	}
-	return 2 * max(s.remainingTicks/stallDecayTicks-toleratedStallTicks, 0)
+	return max(2*(s.remainingTicks/stallDecayTicks-toleratedStallTicks), ownTicks)
 }

@@ -13,7 +13,7 @@ const duplicateProbeTimeout = 500 * time.Millisecond
 func IsAlreadyRunning(ctx context.Context, options Options) bool {
 	ctx, cancel := context.WithTimeout(ctx, duplicateProbeTimeout)
 	defer cancel()
-	s, err := options.dialSession(ctx, route{options.Self, ChannelRequest})
+	s, err := options.dialSession(ctx, route{options.Self, ChannelRequest}, duplicateProbeTimeout)
 	if err == nil {
 		_ = s.tcp.Close()
 	}

@@ -96,7 +96,7 @@ func (r Relay) CallNode(ctx context.Context, relays []ids.NodeID, target ids.Nod
 				return result.reply, true
 			}
 			failedCount++
-		case <-time.After(relayHedgeDelay):
+		case <-time.After(r.Transport.ExtendTimeout(relayHedgeDelay)):
 		case <-ctx.Done():
 		}
 	}

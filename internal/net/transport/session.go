@@ -57,8 +57,8 @@ func (t *Transport) runOutbound(key route, outbound *connection) {
 }
 
 // dialSession returns the connection fields of a session on key, after the handshake.
-func (o *Options) dialSession(ctx context.Context, key route) (*session, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+func (o *Options) dialSession(ctx context.Context, key route, timeout time.Duration) (*session, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	tcp, err := cmp.Or(o.Network, tcpsocket.System).Dial(ctx, o.GetAddress(key.node))
 	if err != nil {
@@ -75,11 +75,11 @@ func (o *Options) dialSession(ctx context.Context, key route) (*session, error) 
 }
 
 func (t *Transport) serveOutbound(key route, outbound *connection) error {
-	s, err := t.options.dialSession(context.Background(), key)
+	s, err := t.options.dialSession(context.Background(), key, t.ExtendTimeout(handshakeTimeout))
 	if err != nil {
 		return err
 	}
-	monitor := &responseMonitor{channel: key.channel, maxChecks: maxSilentChecks, onOverdue: func() { outbound.fail(errSilent) }}
+	monitor := &responseMonitor{channel: key.channel, getMaxChecks: t.getMaxSilentChecks, onOverdue: func() { outbound.fail(errSilent) }}
 	s.socket.onRead = t.trackReadTime(key, outbound, monitor.recordResponse)
 	s.connection, s.onWrite = outbound, monitor.expectResponse
 	s.handleFrame = func(received frame) { t.deliverReply(outbound, received) }
@@ -134,7 +134,7 @@ func (t *Transport) acceptConnections() {
 func (t *Transport) serveInbound(tcp net.Conn, handshake *tcpsocket.TrackedConnection) error {
 	config := t.options.newTLSConfig()
 	config.NextProtos = protocolNames
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), t.ExtendTimeout(handshakeTimeout))
 	defer cancel()
 	raw := &socket{Conn: tcpsocket.Wrap(tcp)}
 	secure := tls.Server(raw, config)
@@ -154,7 +154,7 @@ func (t *Transport) serveInbound(tcp net.Conn, handshake *tcpsocket.TrackedConne
 		return net.ErrClosed
 	}
 	defer t.trackInbound(inbound, false)
-	monitor := &responseMonitor{channel: channel, maxChecks: 1, onOverdue: func() { inbound.enqueueReply(frameKeepAlive, 0, nil) }}
+	monitor := &responseMonitor{channel: channel, getMaxChecks: func() int32 { return 1 }, onOverdue: func() { inbound.enqueueReply(frameKeepAlive, 0, nil) }}
 	if channel == ChannelBulkStream {
 		tcpsocket.EnlargeReceiveBuffer(tcp)
 	}

@@ -106,12 +106,16 @@ func (c Channel) startTimer(delay time.Duration, callback func()) *eventloop.Tim
 	return eventloop.NewRuntimeTimer(delay, callback)
 }
 
+func (t *Transport) getMaxSilentChecks() int32 {
+	return int32(t.ExtendTimeout(maxSilentChecks*keepAliveInterval) / keepAliveInterval)
+}
+
 // responseMonitor reports traffic in one direction that is not followed by traffic in the other. Its
 // timer runs only while a response is due, so an idle connection costs nothing.
 type responseMonitor struct {
-	channel   Channel
-	maxChecks int32
-	onOverdue func()
+	channel      Channel
+	getMaxChecks func() int32
+	onOverdue    func()
 	// checkCount is 0 if no response is due, else 1 plus the number of checks since it became due.
 	checkCount atomic.Int32
 	isArmed    atomic.Bool
@@ -134,7 +138,7 @@ func (m *responseMonitor) armTimer() {
 func (m *responseMonitor) checkResponse() {
 	m.isArmed.Store(false)
 	switch count := m.checkCount.Load(); {
-	case count >= m.maxChecks:
+	case count >= m.getMaxChecks():
 		m.onOverdue()
 	case count > 0:
 		m.checkCount.CompareAndSwap(count, count+1)

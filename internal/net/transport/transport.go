@@ -67,6 +67,8 @@ type Transport struct {
 	commandDeadlineID uint64
 	peerTraffic       peerTrafficFlags
 	traffic           trafficCounters
+	// timeoutExtension is a time.Duration.
+	timeoutExtension atomic.Int64
 
 	mutex    sync.RWMutex
 	outbound map[route]*connection

@@ -21,7 +21,7 @@ func ProbeVersionsByDialing(ctx context.Context, options Options, nodes []ids.No
 	for _, node := range nodes {
 		probes.Go(func() {
 			// The start or end of a connection on ChannelControl or ChannelRaft would be an event at node.
-			if s, err := options.dialSession(ctx, route{node, ChannelRequest}); err == nil {
+			if s, err := options.dialSession(ctx, route{node, ChannelRequest}, handshakeTimeout); err == nil {
 				readPeerVersion(ctx, s.secure, handleVersion)
 			}
 		})

@@ -162,7 +162,7 @@ func (s *Service) ListSources(ctx context.Context, id ids.Shard) (sources []shar
 	query.mutex.Lock()
 	defer query.mutex.Unlock()
 	if !query.startTime.After(callTime) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sourceQueryTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.options.Transport.ExtendTimeout(sourceQueryTimeout))
 		defer cancel()
 		query.startTime = time.Now()
 		query.replies, query.downNodes, query.err = callSiteNodes[sourcesByShard](ctx, s, methodListSources)

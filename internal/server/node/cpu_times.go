@@ -38,14 +38,33 @@ func readProcessCPUTime() time.Duration {
 	return time.Duration(cpuTime.Nano())
 }
 
-// readMachineCPUTimes covers the whole machine, since the kernel does much of a node's work. Without
-// /proc the times stay 0, which counts as an idle machine.
+// readMachineCPUTimes covers all work on the cores in this process's affinity mask, since the kernel does much of a node's work.
+// Without /proc the times stay 0, which counts as an idle machine.
 func readMachineCPUTimes() pacing.CPUTimes {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return pacing.CPUTimes{}
 	}
 	stat, _ := proc.Stat()
-	total := stat.CPUTotal
-	return pacing.CPUTimes{Busy: total.User + total.System + total.IRQ + total.SoftIRQ, Idle: total.Idle + total.Iowait + total.Nice}
+	var affinity unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &affinity) // After an error the set is empty.
+	return sumCPUTimes(stat, &affinity)
+}
+
+// sumCPUTimes sums all cores if stat lacks one of affinity, as in a container whose /proc numbers its cores from 0.
+func sumCPUTimes(stat procfs.Stat, affinity *unix.CPUSet) (times pacing.CPUTimes) {
+	var cores []procfs.CPUStat
+	for index, core := range stat.CPU {
+		if affinity.IsSet(int(index)) {
+			cores = append(cores, core)
+		}
+	}
+	if len(cores) < max(affinity.Count(), 1) {
+		cores = []procfs.CPUStat{stat.CPUTotal}
+	}
+	for _, core := range cores {
+		times.Busy += core.User + core.System + core.IRQ + core.SoftIRQ
+		times.Idle += core.Idle + core.Iowait + core.Nice
+	}
+	return times
 }

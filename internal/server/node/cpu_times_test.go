@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"serafin.example/store/internal/flow/pacing"
 )
 
 func TestCPUTimesUnderAQuotaCoverOnlyTheProcess(t *testing.T) {
@@ -19,4 +23,14 @@ func TestCPUTimesUnderAQuotaCoverOnlyTheProcess(t *testing.T) {
 	times := readTimes()
 	require.GreaterOrEqual(t, times.Busy, busyTime.Seconds())
 	require.LessOrEqual(t, times.Busy+times.Idle, time.Since(startTime).Seconds(), "the capacity is that of one core")
+}
+
+func TestCPUTimesOmitCoresOutsideTheAffinityMask(t *testing.T) {
+	stat := procfs.Stat{CPUTotal: procfs.CPUStat{User: 10, Idle: 20}, CPU: map[int64]procfs.CPUStat{0: {Idle: 10}, 1: {User: 10}, 2: {Idle: 10}}}
+	var affinity unix.CPUSet
+	require.Equal(t, pacing.CPUTimes{Busy: 10, Idle: 20}, sumCPUTimes(stat, &affinity), "the mask is unknown")
+	affinity.Set(1)
+	require.Equal(t, pacing.CPUTimes{Busy: 10}, sumCPUTimes(stat, &affinity))
+	affinity.Set(7)
+	require.Equal(t, pacing.CPUTimes{Busy: 10, Idle: 20}, sumCPUTimes(stat, &affinity), "/proc has other core numbers")
 }

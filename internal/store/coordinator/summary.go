@@ -291,7 +291,7 @@ func (a *StatusAggregator) queryPeerSite(relays []ids.NodeID, payload []byte) *S
 		select {
 		case summary := <-summaries:
 			return summary
-		case <-time.After(peerSummaryHedgeDelay):
+		case <-time.After(a.options.Transport.ExtendTimeout(peerSummaryHedgeDelay)):
 		}
 	}
 	return nil

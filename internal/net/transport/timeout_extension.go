@@ -1,0 +1,17 @@
+package transport
+
+import "time"
+
+// SetTimeoutExtension sets the time by which this process's scheduling delay extends the timeouts that suspect another node.
+func (t *Transport) SetTimeoutExtension(extension time.Duration) {
+	t.timeoutExtension.Store(int64(extension))
+}
+
+// HasSchedulingDelay reports whether ExtendTimeout extends timeouts.
+func (t *Transport) HasSchedulingDelay() bool { return t.timeoutExtension.Load() > 0 }
+
+// ExtendTimeout adds the last argument of SetTimeoutExtension to a timeout whose expiry causes more work, such as a
+// dial, a hedge or an election. On saturated cores that work would make the next timeout expire too.
+func (t *Transport) ExtendTimeout(timeout time.Duration) time.Duration {
+	return timeout + time.Duration(t.timeoutExtension.Load())
+}
