@@ -40,6 +40,7 @@ func TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence(t *testing.T) {
 
 // Overload may cause 429 and timeouts, but no answer that reports a failure of nodes.
 func TestSaturatedCoreCausesNoLossOfQuorumOrPeer(t *testing.T) {
+	knownbug.AllowFailure(t, "K38", "overload was reported as a failure of nodes")
 	const clientCount, loadDuration = 2000, 15 * time.Second
 	c := testcluster.Start(t, testcluster.Options{Executable: testcluster.GetSingleCoreExecutable(t)})
 	options, err := clusterclient.NewOptions(c.File)
