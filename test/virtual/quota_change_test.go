@@ -2,9 +2,11 @@ package virtual
 
 import (
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
@@ -32,4 +34,25 @@ func TestNewQuotaAppliesAtOnceBesideASlowNode(t *testing.T) {
 			}, scenario.WithoutCleanup, withOneShard)
 		})
 	}
+}
+
+func TestQuotaHoldsAfterARestartOfAWholeSite(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		s.WaitForSuccess("a", s.NewCreate(history.NewFile(5000)))
+		updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+		s.InjectFaults("stop a", "delay a a 20ms") // A measurement then takes over 100 ms.
+		var clients sync.WaitGroup
+		for _, node := range []string{"a1", "a2", "a3"} {
+			clients.Go(func() {
+				for startTime := time.Now(); time.Since(startTime) < 10*time.Second; time.Sleep(20 * time.Millisecond) {
+					if create := s.SendOnce(node, s.NewCreate(history.NewFile(10))); !assert.False(t, create.IsSuccess(), "%s", create) {
+						return
+					}
+				}
+			})
+		}
+		s.InjectFaults("start a")
+		clients.Wait()
+		require.Equal(t, http.StatusForbidden, s.WaitForAnswer("a", s.NewCreate(history.NewFile(10))).Status)
+	}, scenario.WithoutCleanup)
 }

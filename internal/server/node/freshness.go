@@ -11,7 +11,7 @@ import (
 
 // startFreshnessChecker requires that the node is admitted and has fetched the key changes.
 func (n *node) startFreshnessChecker(lifetime context.Context) {
-	n.tenants.FetchQuotaRevisions(lifetime)
+	n.tenants.FetchQuotaRevisions(lifetime, n.shards.ReadQuotaRevisions())
 	n.freshness = freshness.NewChecker(lifetime, freshness.Options{
 		Transport: n.transport, IsUp: n.liveness.IsUp, IsDegraded: n.health.IsDegraded, IsIsolated: n.liveness.IsIsolated,
 		GetSite: func() freshness.Site { return n.siteMap.GetMap() },

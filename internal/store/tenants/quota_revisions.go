@@ -92,8 +92,12 @@ func (s *Service) handleQuotaRevisions(call *transport.Request) {
 	}()
 }
 
-// FetchQuotaRevisions restores, from the live nodes of the site, the notices that this node had before its restart.
-func (s *Service) FetchQuotaRevisions(ctx context.Context) {
+// FetchQuotaRevisions restores the notices that this node had before its restart: from storedRevisions, which a replica
+// on its disk has, and from the live nodes of the site.
+func (s *Service) FetchQuotaRevisions(ctx context.Context, storedRevisions map[ids.Tenant]int64) {
+	for tenant, revision := range storedRevisions {
+		s.applyQuotaNotice(tenant, revision)
+	}
 	if !s.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) {
 		return
 	}
