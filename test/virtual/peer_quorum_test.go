@@ -78,3 +78,14 @@ func TestFenceInALinkCutNeedsAllButOneNodeOfTheOtherSite(t *testing.T) {
 		s.WaitUntil("site a is fenced", func() error { return s.GetOperator().SetSiteMode(t.Context(), "a", client.ModeFenced) })
 	}, func(options *testcluster.Options) { options.NodesPerSite = 5 })
 }
+
+func TestFenceInALinkCutIsRefusedWhileTheNodesOfTheOtherSiteAreSeparated(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		s.InjectFaults("cut a b", "cut b1 b2", "cut b1 b3", "cut b2 b3")
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, s.GetOperator().SetSiteMode(t.Context(), "a", client.ModeFenced), "may lack quorums")
+		s.InjectFaults("heal", "cut a b", "cut b1 b2", "cut b1 b3")
+		time.Sleep(10 * time.Second)
+		s.WaitUntil("site a is fenced", func() error { return s.GetOperator().SetSiteMode(t.Context(), "a", client.ModeFenced) })
+	})
+}

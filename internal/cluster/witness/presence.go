@@ -21,6 +21,8 @@ const (
 type presence struct {
 	// silentTicks holds the ticks since the last heartbeat of each member, up to silenceTicks.
 	silentTicks [2]map[ids.NodeID]int
+	// isSeparated has HeartbeatRequest.IsSeparated of each node's latest heartbeat.
+	isSeparated map[ids.NodeID]bool
 	// remainingReconnectTicks is positive while a silent site may only be slower to reconnect than its peer:
 	// after a start, and after a time in which both were silent.
 	remainingReconnectTicks int
@@ -33,7 +35,7 @@ type presence struct {
 }
 
 func newPresence(nodes []ids.NodeID) *presence {
-	p := &presence{silentTicks: [2]map[ids.NodeID]int{{}, {}}, remainingReconnectTicks: reconnectTicks}
+	p := &presence{silentTicks: [2]map[ids.NodeID]int{{}, {}}, isSeparated: map[ids.NodeID]bool{}, remainingReconnectTicks: reconnectTicks}
 	for _, node := range nodes {
 		p.silentTicks[node.GetSite()][node] = silenceTicks
 	}
@@ -102,6 +104,11 @@ func (p *presence) isGone(site ids.Site) bool { return p.isSettled() && p.isSile
 func (p *presence) exchangePresence(site ids.Site, state FenceState) *Presence {
 	p.remainingQueryTicks = silenceTicks
 	peer := &Presence{IsFenced: p.remainingFenceTicks[site.GetPeer()] > 0, IsSettled: p.hasHeardRunningNodes(), HeardNodes: p.listHeardNodes(site.GetPeer())}
+	for _, node := range peer.HeardNodes {
+		if p.isSeparated[ids.NodeID(node)] {
+			peer.SeparatedCount++
+		}
+	}
 	switch {
 	case state == fenceInForce:
 		p.remainingFenceTicks[site] = silenceTicks

@@ -27,9 +27,11 @@ type HeartbeatRequest struct {
 	// The highest counter that the node has received from any witness process.
 	SeenCounter uint64 `protobuf:"varint,1,opt,name=seen_counter,json=seenCounter,proto3" json:"seen_counter,omitempty"`
 	// The nonce of the query that the answers belong to.
-	QueryNonce    uint64          `protobuf:"fixed64,2,opt,name=query_nonce,json=queryNonce,proto3" json:"query_nonce,omitempty"`
-	Answers       []*QueryAnswer  `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty"`
-	Requests      []*ShardRequest `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
+	QueryNonce uint64          `protobuf:"fixed64,2,opt,name=query_nonce,json=queryNonce,proto3" json:"query_nonce,omitempty"`
+	Answers    []*QueryAnswer  `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty"`
+	Requests   []*ShardRequest `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
+	// The node finds two or more nodes of its site down.
+	IsSeparated   bool `protobuf:"varint,5,opt,name=is_separated,json=isSeparated,proto3" json:"is_separated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *HeartbeatRequest) GetRequests() []*ShardRequest {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetIsSeparated() bool {
+	if x != nil {
+		return x.IsSeparated
+	}
+	return false
 }
 
 type QueryAnswer struct {
@@ -577,9 +586,11 @@ type Presence struct {
 	HeardNodes []uint32 `protobuf:"varint,1,rep,packed,name=heard_nodes,json=heardNodes,proto3" json:"heard_nodes,omitempty"`
 	IsFenced   bool     `protobuf:"varint,2,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	// False while a silent node may only be slow to reconnect.
-	IsSettled     bool `protobuf:"varint,3,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSettled bool `protobuf:"varint,3,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	// The number of heard_nodes whose latest heartbeat has is_separated.
+	SeparatedCount uint32 `protobuf:"varint,4,opt,name=separated_count,json=separatedCount,proto3" json:"separated_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Presence) Reset() {
@@ -631,6 +642,13 @@ func (x *Presence) GetIsSettled() bool {
 		return x.IsSettled
 	}
 	return false
+}
+
+func (x *Presence) GetSeparatedCount() uint32 {
+	if x != nil {
+		return x.SeparatedCount
+	}
+	return 0
 }
 
 type Confirmation struct {
@@ -989,13 +1007,14 @@ var File_internal_cluster_witness_witness_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_witness_witness_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/witness/witness.proto\x12\x12serafin.witness.v1\"\xcf\x01\n" +
+	"&internal/cluster/witness/witness.proto\x12\x12serafin.witness.v1\"\xf2\x01\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fseen_counter\x18\x01 \x01(\x04R\vseenCounter\x12\x1f\n" +
 	"\vquery_nonce\x18\x02 \x01(\x06R\n" +
 	"queryNonce\x129\n" +
 	"\aanswers\x18\x03 \x03(\v2\x1f.serafin.witness.v1.QueryAnswerR\aanswers\x12<\n" +
-	"\brequests\x18\x04 \x03(\v2 .serafin.witness.v1.ShardRequestR\brequests\"\xef\x01\n" +
+	"\brequests\x18\x04 \x03(\v2 .serafin.witness.v1.ShardRequestR\brequests\x12!\n" +
+	"\fis_separated\x18\x05 \x01(\bR\visSeparated\"\xef\x01\n" +
 	"\vQueryAnswer\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rdetach_number\x18\x02 \x01(\x04R\fdetachNumber\x12'\n" +
@@ -1033,13 +1052,14 @@ const file_internal_cluster_witness_witness_proto_rawDesc = "" +
 	"\fquery_number\x18\x03 \x01(\x04R\vqueryNumber\"0\n" +
 	"\rPresenceQuery\x12\x1f\n" +
 	"\vfence_state\x18\x01 \x01(\rR\n" +
-	"fenceState\"g\n" +
+	"fenceState\"\x90\x01\n" +
 	"\bPresence\x12\x1f\n" +
 	"\vheard_nodes\x18\x01 \x03(\rR\n" +
 	"heardNodes\x12\x1b\n" +
 	"\tis_fenced\x18\x02 \x01(\bR\bisFenced\x12\x1d\n" +
 	"\n" +
-	"is_settled\x18\x03 \x01(\bR\tisSettled\"L\n" +
+	"is_settled\x18\x03 \x01(\bR\tisSettled\x12'\n" +
+	"\x0fseparated_count\x18\x04 \x01(\rR\x0eseparatedCount\"L\n" +
 	"\fConfirmation\x12\x14\n" +
 	"\x05trust\x18\x01 \x01(\rR\x05trust\x12&\n" +
 	"\x0fmay_be_restored\x18\x02 \x01(\bR\rmayBeRestored\"S\n" +

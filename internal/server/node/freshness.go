@@ -19,6 +19,17 @@ func (n *node) startFreshnessChecker(lifetime context.Context) {
 	})
 }
 
+// isSeparated reports whether this node finds enough nodes of its site down to break a quorum.
+func (n *node) isSeparated() bool {
+	self, downCount := n.process.Self, 0
+	for _, neighbor := range n.members.GetNodeIDs(self.GetSite()) {
+		if neighbor != self && !n.liveness.IsUp(neighbor) {
+			downCount++
+		}
+	}
+	return downCount > 1
+}
+
 // newOutsideChecker requires rollback.Tracker.Start. The witness has the same order of sources.
 func (n *node) newOutsideChecker(lifetime context.Context) *freshness.OutsideChecker {
 	return freshness.NewOutsideChecker(lifetime, freshness.OutsideOptions{

@@ -32,7 +32,7 @@ var (
 )
 
 // fenceForOperator fences this site unless its peer is fenced or cannot serve every shard and file group. If the peer does not answer, the witness
-// must hear all but one of its nodes: the witness forgets the fence of a site that has stopped, and two dead nodes can break a quorum. It fails if neither answers.
+// must hear all but one of its nodes, which must reach each other: the witness forgets the fence of a site that has stopped, and two dead nodes can break a quorum. It fails if neither answers.
 func (c *SiteController) fenceForOperator(ctx context.Context) error {
 	peerSummaries := make(chan *Summary, 1)
 	go func() { peerSummaries <- c.status.fetchPeerSummary() }()
@@ -56,8 +56,11 @@ func (c *SiteController) fenceForOperator(ctx context.Context) error {
 			return errPeerModeUnknown
 		case peer.IsFenced:
 			return errSiteFenced
-		case len(peer.HeardNodes) >= len(c.options.GetPeerNodes())-1:
+		case len(peer.HeardNodes)-int(peer.SeparatedCount) >= len(c.options.GetPeerNodes())-1:
 			return nil
+		case len(peer.HeardNodes) >= len(c.options.GetPeerNodes())-1:
+			obstacle = fmt.Sprintf("does not answer, and may lack quorums: %d of its %d nodes each miss two or more of the others", peer.SeparatedCount, len(c.options.GetPeerNodes()))
+			return errPeerNotServing
 		case peer.IsSettled && 2*len(peer.HeardNodes) >= len(c.options.GetPeerNodes()):
 			obstacle = fmt.Sprintf("does not answer, and may lack quorums: the witness hears only %d of its %d nodes", len(peer.HeardNodes), len(c.options.GetPeerNodes()))
 			return errPeerNotServing
