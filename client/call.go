@@ -135,7 +135,7 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 	call.site = attemptSite{pool: target.site}
 	minStall, idleTimeout := call.getStallLimits(c.retryTimeout > 0 && call.canRetry == nil)
 	watchdog := startWatchdog(target, minStall, idleTimeout, cancel)
-	request := c.buildRequest(httptrace.WithClientTrace(ctx, watchdog.connection.newTrace()), target, call)
+	request := c.buildRequest(httptrace.WithClientTrace(ctx, watchdog.newTrace()), target, call)
 	if getBody := request.GetBody; call.isCreate && getBody != nil {
 		// The transport's own replay would not state the earlier attempt, and a load balancer may pass it to the other site.
 		request.GetBody = func() (io.ReadCloser, error) {

@@ -240,3 +240,21 @@ func TestSlowCallbackIsNoStallOfTheNode(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestInterimResponsesAreProgressOverHTTP2(t *testing.T) {
+	t.Parallel()
+	node := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodDelete {
+			return
+		}
+		for startTime := time.Now(); time.Since(startTime) < baseIdleTimeout+3*maxCheckInterval; time.Sleep(time.Second) {
+			writer.WriteHeader(http.StatusContinue)
+		}
+		writer.WriteHeader(http.StatusNoContent)
+	}))
+	node.EnableHTTP2 = true
+	node.StartTLS()
+	t.Cleanup(node.Close)
+	client := newTestClient(t, Options{DisableRetries: true, Transport: node.Client().Transport}, []string{node.URL})
+	require.NoError(t, client.PurgeEnvelope(t.Context(), "e1"))
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http/httptrace"
+	"net/textproto"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +60,16 @@ func startWatchdog(target *node, minStall, idleTimeout time.Duration, cancel con
 	defer w.mutex.Unlock()
 	w.timer = time.AfterFunc(stallInterval, w.checkProgress)
 	return w
+}
+
+// newTrace counts an interim response as progress. observeConnection misses it on HTTP/2 and on a wrapped connection.
+func (w *watchdog) newTrace() *httptrace.ClientTrace {
+	trace := w.connection.newTrace()
+	trace.Got1xxResponse = func(int, textproto.MIMEHeader) error {
+		w.progressTime.setToNow()
+		return nil
+	}
+	return trace
 }
 
 // observeConnection counts the bytes that move below net/http, which reads no body while socket buffers drain.

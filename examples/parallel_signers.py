@@ -7,6 +7,7 @@ Uses only the standard library. Either site may fail while it runs; see docs/tut
 import argparse
 import hashlib
 import http.client
+import io
 import itertools
 import json
 import random
@@ -49,7 +50,10 @@ class Store:
         attempted_sites = set()
         for index in itertools.count(self.preferred_index):
             node = self.nodes[index % len(self.nodes)]
-            request = urllib.request.Request(node["url"] + path, body, headers or {})
+            # A stream is sent in blocks, so the timeout limits a pause and not the whole upload.
+            request = urllib.request.Request(node["url"] + path, None if body is None else io.BytesIO(body), headers or {})
+            if body is not None:
+                request.add_header("Content-Length", str(len(body)))
             request.add_header("Authorization", "Bearer " + self.token)
             if attempted_sites - {node["site"]}:
                 # Without this header, a site that is cut off would accept a create a second time.

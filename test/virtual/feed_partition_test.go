@@ -65,6 +65,25 @@ func TestFeedReportsADuplicateToAConsumerThatChangesSite(t *testing.T) {
 	t.Run("alternates", func(t *testing.T) { checkDuplicateReport(t, "a", "b", "a") })
 }
 
+func TestFeedMarksOnlyTheSecondCreateOfAKeyAfterACut(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		s.InjectFaults("cut a witness", "cut a b")
+		s.CreateEnvelope("a")
+		s.CreateEnvelope("b")
+		create := s.NewCreate(history.NewFile(scenario.SmallFileSize))
+		envelopeIDs := []string{s.WaitForSuccess("a", create).EnvelopeID, s.WaitForSuccess("b", create).EnvelopeID}
+		s.InjectFaults("heal")
+		s.WaitUntilHealthy()
+		for _, site := range bothSites {
+			consumer := &feedConsumer{scenario: s}
+			require.NoError(t, consumer.readToEnd(t, site))
+			events := slices.DeleteFunc(consumer.events, func(event client.Event) bool { return !slices.Contains(envelopeIDs, event.EnvelopeID) })
+			require.Len(t, events, 2)
+			require.Equal(t, []string{"", events[0].EnvelopeID}, []string{events[0].DuplicateOf, events[1].DuplicateOf})
+		}
+	}, useOneShard)
+}
+
 // checkDuplicateReport reads each create at its origin during a cut, and then the rest of the feed at finalSites.
 func checkDuplicateReport(t *testing.T, finalSites ...string) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {

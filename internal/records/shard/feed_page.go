@@ -112,7 +112,8 @@ func (p *feedPager) prepareEvent(event *FeedEvent) (tentative *writtenStep) {
 	if !source.isPurgeOrdered() {
 		event.resolveIDs(source)
 	}
-	if duplicate != nil {
+	// Only the second of the two creates in a chain of cursors names the other.
+	if duplicate != nil && (duplicate.isPurged || p.findPassedEvent(duplicate.steps[:1]) != nil) {
 		event.DuplicateOf = duplicate.key.GetID().String()
 	}
 	return nil

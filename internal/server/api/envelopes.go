@@ -73,8 +73,7 @@ func (c *call) getEnvelope() error {
 	if err != nil {
 		return err
 	}
-	c.startInterimResponses()
-	defer c.stopInterimResponses()
+	c.cancelOnFailedInterimResponse()
 	record, err := c.Store.GetEnvelope(c.ctx, key, options)
 	if err != nil {
 		return err

@@ -2,6 +2,9 @@ package api
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
@@ -16,7 +19,10 @@ import (
 
 // readEnvelopeWithDelay returns the status, and the interim statuses before it, of a read for which the store runs wait.
 func (f *fixture) readEnvelopeWithDelay(ctx context.Context, requestHeaders headers, wait func(context.Context) error) (status int, interimStatuses []int) {
-	request := f.buildRequest(testRequest{method: http.MethodGet, path: f.createEnvelope(), headers: requestHeaders})
+	return f.sendWithDelay(ctx, f.buildRequest(testRequest{method: http.MethodGet, path: f.createEnvelope(), headers: requestHeaders}), wait)
+}
+
+func (f *fixture) sendWithDelay(ctx context.Context, request *http.Request, wait func(context.Context) error) (status int, interimStatuses []int) {
 	f.store.intercept = wait
 	response, err := f.client.Do(request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		Got1xxResponse: func(code int, _ textproto.MIMEHeader) error {
@@ -82,5 +88,59 @@ func TestFetchClientGetsEarlyHintsInsteadOfContinue(t *testing.T) {
 			func(ctx context.Context) error { return sleepUntimed(ctx, 4*time.Second) })
 		require.Equal(t, http.StatusOK, status)
 		require.Equal(t, []int{http.StatusEarlyHints}, interimStatuses)
+	})
+}
+
+func TestLongWaitOfAnyRequestIsNeverSilentFor4Seconds(t *testing.T) {
+	const content = "content"
+	filePath := fmt.Sprintf("/v1/files/%x", sha256.Sum256([]byte(content)))
+	for _, request := range []testRequest{
+		{method: http.MethodPost, path: "/v1/files", body: "other content"},
+		{method: http.MethodGet, path: filePath},
+		{method: http.MethodPost, path: "/v1/envelopes", body: createJSON},
+		{method: http.MethodPost, path: "/v1/bulk-sends", body: newBulkJSON(`{"parties":[{"id":"p1"}]}`, 1)},
+	} {
+		t.Run(request.method+request.path, func(t *testing.T) {
+			runWithFakeClock(t, func(t *testing.T, f *fixture) {
+				f.limits.progressTimeout = defaultLimits.progressTimeout
+				f.startPipeServer().sendRequest(http.MethodPut, filePath, content, nil).requireStatus(http.StatusCreated)
+				status, interimStatuses := f.sendWithDelay(t.Context(), f.buildRequest(request), func(ctx context.Context) error { return sleepUntimed(ctx, 10*time.Second) })
+				require.Contains(t, []int{http.StatusOK, http.StatusCreated}, status)
+				require.Equal(t, []int{100, 100, 100}, interimStatuses)
+			})
+		})
+	}
+}
+
+func TestSlowBodyGetsNoInterimResponse(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, f *fixture) {
+		f.limits.progressTimeout = defaultLimits.progressTimeout
+		request := f.startPipeServer().buildRequest(testRequest{method: http.MethodPost, path: "/v1/files"})
+		reader, writer := io.Pipe()
+		request.Body, request.ContentLength = reader, -1
+		go func() {
+			defer writer.Close()
+			for range 10 {
+				time.Sleep(time.Second)
+				_, _ = writer.Write([]byte("x")) // The status shows a failure.
+			}
+		}()
+		status, interimStatuses := f.sendWithDelay(t.Context(), request, func(ctx context.Context) error { return sleepUntimed(ctx, 2*time.Second) })
+		require.Equal(t, http.StatusCreated, status)
+		require.Empty(t, interimStatuses)
+	})
+}
+
+func TestLongUploadContinuesWhenItsClientHasGone(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, f *fixture) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		results := make(chan error, 1)
+		request := f.startPipeServer().buildRequest(testRequest{method: http.MethodPost, path: "/v1/files", body: "content"})
+		f.sendWithDelay(ctx, request, func(ctx context.Context) error {
+			results <- sleepUntimed(ctx, time.Minute)
+			return ctx.Err()
+		})
+		require.NoError(t, <-results)
 	})
 }

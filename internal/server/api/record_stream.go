@@ -37,7 +37,6 @@ func (c *call) writeRecord(status int, id ids.EnvelopeID, record storeapi.Record
 	if err != nil {
 		return err
 	}
-	c.stopInterimResponses()
 	if receipt != nil {
 		c.exchange.AddHeader("Preference-Applied", "return=representation")
 	}

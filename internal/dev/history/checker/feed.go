@@ -50,20 +50,27 @@ func checkFeed(x *index, report reportFunc) {
 }
 
 // checkDuplicateReports demands duplicate_of in each complete chain that has two envelopes of one key, unless one may be purged or lost.
+// The first create must not have it.
 func (x *index) checkDuplicateReports(chainEnds []*operation, report reportFunc) {
 	for key, envelopeIDs := range x.groupEnvelopesByKey() {
 		if key.key == "" || len(envelopeIDs) < 2 {
 			continue
 		}
 		for _, end := range chainEnds {
-			deliveredCount, isReported := 0, false
+			deliveredCount, markedCreateCount, isReported := 0, 0, false
 			for _, id := range envelopeIDs {
 				e := x.envelopesByName[envelopeName{key.tenant, id}]
 				events := slices.DeleteFunc(slices.Clone(e.operations), func(o *operation) bool { return o.Kind != history.Feed || o.Page.PassID != end.Page.PassID })
 				isReported = isReported || slices.ContainsFunc(events, func(o *operation) bool { return getItem(o).DuplicateOf != "" })
 				if len(events) > 0 && e.purgeStart > end.End && !x.mayShowLostStep(e, events[0]) {
 					deliveredCount++
+					if getItem(events[0]).DuplicateOf != "" {
+						markedCreateCount++
+					}
 				}
+			}
+			if markedCreateCount == len(envelopeIDs) {
+				report("%s ends a feed in which each create of the envelopes %v of one key has duplicate_of", end, envelopeIDs)
 			}
 			if deliveredCount > 1 && !isReported {
 				report("%s ends a feed that has the envelopes %v of one key, and no duplicate_of", end, envelopeIDs)

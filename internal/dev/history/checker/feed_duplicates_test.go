@@ -11,11 +11,12 @@ import (
 
 func TestFeedMustReportExactlyTheDuplicates(t *testing.T) {
 	for name, test := range map[string]struct {
-		createDuplicateOf, laterDuplicateOf string
-		isViolation                         bool
+		firstDuplicateOf, createDuplicateOf, laterDuplicateOf string
+		isViolation                                           bool
 	}{
 		"on the create":      {createDuplicateOf: "second"},
 		"in a later event":   {laterDuplicateOf: "second"},
+		"on both creates":    {firstDuplicateOf: "third", createDuplicateOf: "second", isViolation: true},
 		"never":              {isViolation: true},
 		"another key":        {createDuplicateOf: testID, isViolation: true},
 		"another key, later": {laterDuplicateOf: testID, isViolation: true},
@@ -33,7 +34,7 @@ func TestFeedMustReportExactlyTheDuplicates(t *testing.T) {
 					EventID: id + string(eventType), Type: eventType, Site: site, DuplicateOf: duplicateOf,
 				})
 			}
-			addEvent("second", "a", client.StepCreate, "")
+			addEvent("second", "a", client.StepCreate, test.firstDuplicateOf)
 			addEvent("third", "b", client.StepCreate, test.createDuplicateOf)
 			if test.laterDuplicateOf != "" {
 				addEvent("third", "b", client.StepDuplicate, test.laterDuplicateOf)

@@ -1,0 +1,16 @@
+# PA1: both creates of one key had `duplicate_of`
+
+**Found by** an independent tester who checked recorded histories, a model. Release 0.3 has it too.
+
+**Symptom.** One key made two envelopes in a cut. A consumer that read the feed after the heal got two creates that named each other, and by voiding "the duplicate" voided both.
+
+**Cause.** A create was marked whenever the site held another of its key. The API page said that the later one is marked, the OpenAPI text allowed both, and the checker asked only for at least one mark.
+
+**Fix.** A create is marked only if the cursor has passed the other, or the other is purged. The checker reports a chain in which every create of a key is marked.
+
+**Rejected.** Marking the same envelope in every chain. A chain that got that one unmarked during the cut would learn of the pair only from a `duplicate` event, which programs for release 0.3 ignore.
+So two chains can still name a pair in opposite directions, and the manual says to choose by a fixed rule.
+
+**Cost.** One more row read for a create that has a duplicate.
+
+**Tests.** `TestFeedMarksOnlyTheSecondCreateOfAKeyAfterACut`, `TestFeedMustReportExactlyTheDuplicates`.
