@@ -50,7 +50,7 @@ func (c *call) startInterimResponses() {
 			e.timer.Reset(interimInterval - silence)
 		case !hasSent && silence <= progressTimeout && watchdog.GetUsedTime(ctx)+interimCheckInterval >= silence:
 			e.timer.Reset(interimCheckInterval) // The 503 would arrive in time.
-		case e.Exchange.WriteInterimResponse(status) == nil:
+		case e.WriteInterimResponse(status) == nil:
 			e.silenceStartTime, e.lastReadTime, hasSent = time.Now(), time.Time{}, true
 			e.timer.Reset(interimInterval)
 		case e.onClientGone != nil:
