@@ -14,7 +14,7 @@ import (
 	"serafin.example/store/test/testcluster"
 )
 
-// The clone has other listen addresses, which stand for another machine.
+// The clone has other listen addresses, which stand for another machine. At its second start its topology has another address too.
 func TestStaleCloneRefusesToStartBesideTheOriginal(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	configDirectory, dataDirectory := t.TempDir(), t.TempDir()
@@ -31,10 +31,20 @@ func TestStaleCloneRefusesToStartBesideTheOriginal(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(settingsPath, encoded, 0o600))
 
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
-	defer cancel()
-	output, err := exec.CommandContext(ctx, testcluster.GetExecutable(t), "node", "--config", configDirectory, "--data-dir", dataDirectory).CombinedOutput()
-	require.Error(t, err)
-	require.Contains(t, string(output), "node a1 is already running at")
-	cluster.WaitUntilHealthy()
+	requireRefusal := func() {
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+		defer cancel()
+		output, err := exec.CommandContext(ctx, testcluster.GetExecutable(t), "node", "--config", configDirectory, "--data-dir", dataDirectory).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "node a1 is already running at")
+		cluster.WaitUntilHealthy()
+	}
+	requireRefusal()
+
+	topology, err := config.ReadCluster(configDirectory)
+	require.NoError(t, err)
+	require.Equal(t, "a1", topology.Nodes[0].ID.String())
+	topology.Nodes[0].PeerAddress = "127.0.0.1:1"
+	require.NoError(t, config.WriteCluster(configDirectory, topology))
+	requireRefusal()
 }

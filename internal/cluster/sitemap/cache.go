@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/cluster/config"
 )
 
 var cacheKey = []byte("m/cache")
@@ -78,6 +79,15 @@ func readMessage(db *pebble.DB, key []byte, message interface{ UnmarshalVT([]byt
 		return false, err
 	}
 	return true, errors.Join(message.UnmarshalVT(value), closer.Close())
+}
+
+// ReadCachedMembers returns the members in the map that db has cached, or nil if it has no readable one.
+func ReadCachedMembers(db *pebble.DB) []config.Node {
+	stored := new(CacheRecord)
+	if _, err := readMessage(db, cacheKey, stored); err != nil || stored.Map == nil {
+		return nil
+	}
+	return stored.Map.getRoster().Nodes
 }
 
 // getMap returns nil if the node has no map.
