@@ -18,5 +18,7 @@ A second model looked for another trace, with the shell's tools and without chan
 | The change time of a symbolic link beside the file | It survives `chmod -R` but not `chown -R`, and the overwrite in place keeps it too. |
 | A second stamp in the data directory | On paper. The rollback of that volume keeps its inode and change time, so it would vouch for an anchor that `cp -a` has restored. |
 | A copy of the anchor in `/dev/shm` | On paper it is sound, since no backup has it. It was not built: the node would keep state outside its directories, which nothing removes after a kill. |
+| The birth time of a file that a graceful stop creates and each start deletes | With the shell's tools it survives `chmod -R`, and differs after `cp -a`. But if a start cannot delete it, as in a directory without write permission, it vouches for an anchor that `cp -a` has restored. It also does nothing after a kill. |
+| A file that is renamed to each stamp | On paper it covers a kill, and has the same gap. It would put 50 renames a second on the path of writes, and make copies of a running node's directory fail. |
 
 **Test.** `TestChangeOfPermissionsIsNoRestore`, marked as expected to fail.

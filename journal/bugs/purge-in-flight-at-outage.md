@@ -2,7 +2,7 @@
 
 **Found by** a review, a model.
 
-**How it shows.** The home appends a purge, and the other site vanishes before it confirms. Every request for that envelope answers 503 until the site returns or is declared destroyed.
+**How it shows.** The home appends a purge, and the other site vanishes before it confirms. Every request for that envelope answers 503 until the site returns or is [declared destroyed](undecided-purge-after-declaration.md).
 
 **Partial fix.** The home appended every purge that arrived in the 1.3 to 2.3 s before its verdict on an outage. It now appends one only after the other site has answered a probe that followed the request.
 A purge that arrives after the outage has begun gets 503 and leaves its envelope readable. This only delays an append, so it needs no cluster version. It costs one round trip per purge.

@@ -14,4 +14,5 @@
 With seven processes on read-only bind mounts, the log named the marker. After a restart with writable directories and the same data directories, the status was healthy and reported no loss.
 `TestWaitForAFirstBootstrapNamesAReadOnlyMarker` covers the message.
 
-**Open.** Only the message and the manual have changed. `TestFirstStartWithAReadOnlyConfigurationBecomesReady` is expected to fail.
+**Open.** Only the message and the manual have changed. With read-only directories, a first start and a start of all processes without their data volumes read the same bytes, so no rule can serve only the first.
+An expiry of the marker would only shorten the time in which the second gives wrong answers. `TestFirstStartWithAReadOnlyConfigurationBecomesReady` is expected to fail.
