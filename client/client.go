@@ -77,7 +77,9 @@ type Client struct {
 	transport     http.RoundTripper
 	retryTimeout  time.Duration // 0 if retries are disabled
 	versions      *versionCache
-	strictMode    StrictMode
+	// pageVersions has those of events and list items, which can be many and old, and must not replace any of versions.
+	pageVersions *versionCache
+	strictMode   StrictMode
 	// unresolvedWrites lets a later call with the same idempotency key continue the state of a failed one.
 	unresolvedWrites *lru.Cache[writeID, writeOutcome]
 	// unresolvedCreates holds those that a later call must report to the other site. The refusals of an outage do not evict them.
@@ -122,6 +124,7 @@ func New(options Options) (*Client, error) {
 		runningWrites:     new(writeLocks),
 		transport:         options.Transport,
 		versions:          newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),
+		pageVersions:      newVersionCache(cmp.Or(options.VersionCacheSize, defaultVersionCacheSize)),
 	}
 	if client.transport == nil {
 		client.transport = newDefaultTransport()

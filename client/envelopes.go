@@ -95,7 +95,7 @@ func (c *Client) GetEnvelopeAtLeast(ctx context.Context, envelopeID string, minV
 }
 
 // GetSessionEnvelope is GetEnvelopeAtLeast without a round trip between the sites. The record may lack another client's
-// step after that version. If minVersion is 0 and this Client remembers no version, the read is fresh.
+// step after that version. If minVersion is 0 and this Client remembers no receipt or record, the read is fresh.
 func (c *Client) GetSessionEnvelope(ctx context.Context, envelopeID string, minVersion int) (*Record, error) {
 	return c.readRecord(ctx, envelopeID, minVersion, "consistency=session&")
 }
@@ -114,7 +114,10 @@ func (c *Client) readRecord(ctx context.Context, envelopeID string, minVersion i
 		}
 		return err
 	}}
-	if minVersion = max(minVersion, c.versions.getVersion(envelopeID)); minVersion > 0 {
+	if minVersion = max(minVersion, c.versions.getVersion(envelopeID)); minVersion == 0 {
+		queryPrefix = "" // An event may be older than a version that this Client has forgotten.
+	}
+	if minVersion = max(minVersion, c.pageVersions.getVersion(envelopeID)); minVersion > 0 {
 		request.query = queryPrefix + "min_version=" + strconv.Itoa(minVersion)
 	}
 	if err := c.send(ctx, request); err != nil {

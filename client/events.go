@@ -86,7 +86,7 @@ func (c *Client) readEventPage(ctx context.Context, query EventQuery, canRetry f
 		if event.Type == StepPurge {
 			event.Version-- // No record has the version of a purge.
 		}
-		c.versions.raiseVersion(event.EnvelopeID, event.Version)
+		c.pageVersions.raiseVersion(event.EnvelopeID, event.Version)
 	}
 	return page, err
 }

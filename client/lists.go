@@ -73,7 +73,7 @@ func (c *Client) ListEnvelopes(ctx context.Context, query ListQuery) (ListPage, 
 	})
 	page, err := sendForJSON[ListPage](ctx, c, &call{method: http.MethodGet, path: envelopesPath, query: encoded})
 	for _, summary := range page.Envelopes {
-		c.versions.raiseVersion(summary.ID, summary.Version)
+		c.pageVersions.raiseVersion(summary.ID, summary.Version)
 	}
 	return page, err
 }

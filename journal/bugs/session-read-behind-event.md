@@ -6,5 +6,5 @@
 - **Fix:** Events and list items raise it too. A purge event raises it to the version before, because no record has the purge's version.
 - **Tests** (failed without the fix, pass with it): `TestSessionReadFollowsEventsAndListItems`.
 - **Rerun of the tester's case:** No read was older than an event.
-- **Cost:** A long list or feed displaces other envelopes from the cache, whose next session read is then a fresh read.
+- **Cost:** A long list or feed displaced other envelopes from the cache, which caused [PD5](feed-lowers-remembered-version.md).
 - **Rejected:** Raising only cached envelopes would let the receipt of a repeated create cache version 1 after the event.

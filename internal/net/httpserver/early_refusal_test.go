@@ -1,8 +1,11 @@
 package httpserver
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,4 +29,46 @@ func TestPermanentRefusalReachesAClientWithASlowBody(t *testing.T) {
 			require.Equal(t, strconv.Itoa(status)+" ", client.receiveResponse("PUT"))
 		})
 	}
+}
+
+type countingReader struct {
+	reader    io.Reader
+	byteCount atomic.Int64
+}
+
+func (r *countingReader) Read(buffer []byte) (int, error) {
+	length, err := r.reader.Read(buffer)
+	r.byteCount.Add(int64(length))
+	return length, err
+}
+
+// Go's client continues its body only after a success, as Java's does after any status.
+func TestHTTP2StreamIsNotResetWhileItsBodyArrives(t *testing.T) {
+	const bodyLength = 8 * streamWindowSize
+	options := newOptions(func(exchange Exchange) { exchange.WriteHeader(http.StatusOK, UnknownLength) })
+	options.BodyTimeout = time.Hour
+	client, baseURL := startHTTP2Server(t, options)
+	body := &countingReader{reader: bytes.NewReader(make([]byte, bodyLength))}
+	response, err := client.Post(baseURL, "", body)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	_, err = io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.EqualValues(t, bodyLength, body.byteCount.Load())
+}
+
+func TestHTTP2RefusalEndsIfTheClientStopsItsBody(t *testing.T) {
+	options := newOptions(func(exchange Exchange) {
+		exchange.WriteHeader(http.StatusForbidden, UnknownLength)
+		_ = exchange.WriteBody([]byte("refused")) // The client checks it.
+	})
+	options.BodyTimeout = time.Second
+	client, baseURL := startHTTP2Server(t, options)
+	client.Timeout = testDeadline
+	response, err := client.Post(baseURL, "", bytes.NewReader(make([]byte, 8*streamWindowSize)))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, "refused", string(text))
 }

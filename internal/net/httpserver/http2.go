@@ -3,9 +3,11 @@ package httpserver
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -19,6 +21,9 @@ const (
 	maxStreamCount   = 250
 	streamWindowSize = 256 << 10
 )
+
+// discardPauseDivisor shortens Options.BodyTimeout for a discarded body. A client that stops its body on an error, as Go's does, waits for the end of the stream.
+const discardPauseDivisor = 8
 
 // http2Server passes connections that have negotiated HTTP/2 to net/http, for which it is the net.Listener.
 type http2Server struct {
@@ -36,6 +41,7 @@ func newHTTP2Server(options *Options, stopping <-chan struct{}) *http2Server {
 		exchange.arrivals, _ = request.Context().Value(arrivalObserverKey{}).(arrivalObserver)
 		defer exchange.stopWatch()
 		options.Handler(exchange)
+		exchange.discardBody()
 		exchange.setWriteDeadline() // net/http now sends the buffered rest of the response.
 	}
 	s := &http2Server{pending: make(chan net.Conn), stopping: stopping, server: &http.Server{
@@ -104,6 +110,10 @@ type http2Exchange struct {
 	controller *http.ResponseController
 	request    *http.Request
 	arrivals   arrivalObserver
+	status     int
+	// readLength counts the bytes of the body, and readErr is the error that has ended it.
+	readLength int64
+	readErr    error
 	// cancelWatch is nil before WatchDisconnect.
 	cancelWatch func() bool
 }
@@ -143,7 +153,25 @@ func (e *http2Exchange) ReadBody(buffer []byte) (int, error) {
 		timer.Stop()
 		timer = nil
 	}()
-	return e.request.Body.Read(buffer)
+	length, err := e.request.Body.Read(buffer)
+	e.readLength, e.readErr = e.readLength+int64(length), err
+	return length, err
+}
+
+// discardBody sends the response, and then takes the rest of the body under the limits of HTTP/1. net/http resets a
+// stream whose body is unfinished, on which Java's HttpClient waits forever and curl drops the response.
+func (e *http2Exchange) discardBody() {
+	if e.readErr != nil || e.readLength == e.request.ContentLength || e.Flush() != nil {
+		return
+	}
+	endTime, isRefused := time.Now().Add(e.options.BodyTimeout), slices.Contains(refusalStatuses, e.status)
+	_, _ = io.Copy(io.Discard, readerFunction(func(buffer []byte) (int, error) { // The stream ends in any case.
+		if !isRefused && time.Now().After(endTime) {
+			return 0, os.ErrDeadlineExceeded
+		}
+		_ = e.controller.SetReadDeadline(time.Now().Add(e.options.BodyTimeout / discardPauseDivisor)) // Read reports a closed stream.
+		return e.request.Body.Read(buffer)
+	}))
 }
 
 func (e *http2Exchange) WatchDisconnect(onDisconnect func()) {
@@ -165,6 +193,7 @@ func (e *http2Exchange) WriteHeader(status int, contentLength int64) {
 	if contentLength >= 0 && status != http.StatusNoContent && status != http.StatusNotModified {
 		e.writer.Header().Set("Content-Length", strconv.FormatInt(contentLength, 10))
 	}
+	e.status = status
 	e.writer.WriteHeader(status)
 }
 
