@@ -53,7 +53,7 @@ func (e *environment) serveObservations(readCPUTimes func() pacing.CPUTimes) {
 			return
 		}
 		isDegraded := requested.Reason != ""
-		isBusy := int64(clock.ReadClock()) < busyEndTime.Load() || e.Transport.HasSchedulingDelay()
+		isBusy := int64(clock.ReadClock()) < busyEndTime.Load() || e.Transport.GetSchedulingDelay() > 0
 		if !isDegraded && isBusy || requested.isExplainedBy(e.Nodes.GetMedianCallLatency(request.From)) {
 			request.Answer(json.Marshal(observation{Latencies: "not measured, because the observer is as busy"}))
 			return

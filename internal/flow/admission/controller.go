@@ -61,8 +61,9 @@ type Controller struct {
 	Pages, PageCalls, BulkRows *Limiter
 	Throttle                   Throttle
 
-	startProbe atomic.Pointer[StartProbe]
-	isRunning  atomic.Bool
+	startProbe         atomic.Pointer[StartProbe]
+	isRunning          atomic.Bool
+	getSchedulingDelay atomic.Pointer[func() time.Duration]
 
 	isOverloaded, isLinkSaturated atomic.Bool
 	saturatedIntervalCount        atomic.Int64
@@ -100,7 +101,7 @@ func NewController(memoryBudget int64) *Controller {
 
 // getRequestCost makes the minimum window wide for small requests, which then form large batches, and narrow during overload.
 func (c *Controller) getRequestCost() int64 {
-	if c.isOverloaded.Load() {
+	if c.isOverloaded.Load() || c.Processing.hasSchedulingDelay.Load() {
 		return overloadRequestCost
 	}
 	return RequestCost
@@ -209,5 +210,5 @@ func (c *Controller) computeProcessingLimitLocked(usage intervalUsage) int64 {
 		slices.Sort(c.writeLatencies)
 		sample.delay, c.writeLatencies = c.writeLatencies[len(c.writeLatencies)/2], c.writeLatencies[:0]
 	}
-	return c.processingRule.updateLimit(usage, c.isolation.adjustSample(usage, sample, roundTrip))
+	return c.applySchedulingDelayLocked(usage, c.processingRule.updateLimit(usage, c.isolation.adjustSample(usage, sample, roundTrip)))
 }

@@ -145,6 +145,15 @@ func (q *fairQueue) getNextWaiter() *waiter {
 	return best.getFirstWaiter()
 }
 
+// getSuccessorToServe returns the first waiter behind w that continues admitted work, or else the newest of its lane.
+func (w *waiter) getSuccessorToServe() *waiter {
+	element := w.element
+	for element.Value.(*waiter).mayRefuse && element.Next() != nil {
+		element = element.Next()
+	}
+	return element.Value.(*waiter)
+}
+
 // wouldBeLongest reports whether no other tenant has queued more in the lane of w.
 func (q *fairQueue) wouldBeLongest(w *waiter) bool {
 	for tenant := range q.waiting {

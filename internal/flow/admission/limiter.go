@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"serafin.example/store/internal/base/problem"
@@ -18,6 +19,8 @@ const (
 	maxBacklogAge = 120 * time.Millisecond
 	// maxLinkBacklogAge replaces it on the link, whose queue pauses for calibrationDuration.
 	maxLinkBacklogAge = maxOverloadAge + calibrationDuration
+	// maxDelayedWait is the wait from which, during a scheduling delay, newer requests go first, since they can still finish in time.
+	maxDelayedWait = 1500 * time.Millisecond
 	// waitTimeout leaves time for the request before its 503 is due. It includes the request's earlier waits.
 	waitTimeout = 3 * time.Second
 	// minQueueLength keeps the resource busy between random arrivals.
@@ -48,6 +51,8 @@ type Limiter struct {
 	// onUse precedes each request.
 	onUse func()
 	neighborExchange
+	// hasSchedulingDelay is true while a request that starts after a long wait would only use the cores and then time out.
+	hasSchedulingDelay atomic.Bool
 
 	mutex       sync.Mutex
 	limit, used int64
@@ -85,16 +90,18 @@ type Permit struct {
 }
 
 // AcquirePermit waits for its turn, or returns an error with code Overloaded at once if that would take too long.
+// During a scheduling delay, a wait of waitTimeout can end with context.DeadlineExceeded.
 func (l *Limiter) AcquirePermit(ctx context.Context, account Account, cost int64) (Permit, error) {
 	w, err := l.enqueueRequest(account, cost, true, time.Now)
 	if w != nil {
 		waitCtx, cancel := context.WithTimeout(ctx, waitTimeout-watchdog.GetUsedTime(ctx))
 		defer cancel()
 		if err = l.waitForGrant(waitCtx, w); err != nil && ctx.Err() == nil && !w.isRefused {
-			if state := l.getState(); state.Used+state.Queued < l.minRefusalDemand {
+			if state := l.getState(); state.Used+state.Queued >= l.minRefusalDemand {
+				err = l.newRefusal()
+			} else if !l.hasSchedulingDelay.Load() {
 				return l.takePermit(account, cost), nil
 			}
-			err = l.newRefusal()
 		}
 	}
 	return l.newPermit(account, cost, err)
@@ -194,6 +201,9 @@ func (l *Limiter) grantLocked(tenant *tenantQueue, lane int, cost int64) {
 func (l *Limiter) grantWaitersLocked() {
 	for l.queue.waiterCount > 0 {
 		w := l.queue.getNextWaiter()
+		if l.hasSchedulingDelay.Load() && w.mayRefuse && time.Since(w.arrivalTime) > maxDelayedWait {
+			w = w.getSuccessorToServe()
+		}
 		if !l.hasRoomLocked(w.lane, w.cost) && !l.maySkipQueueLocked(w.lane, false) {
 			return
 		}

@@ -21,6 +21,7 @@ func (n *node) startHealthMonitor() {
 
 // watchSpeed follows the start, during which a node is slow for good reasons.
 func (n *node) watchSpeed() {
+	n.admission.SetSchedulingDelaySource(n.transport.GetSchedulingDelay)
 	n.healthMonitor.WatchSpeed(health.SpeedOptions{
 		TakeSyncLatency: n.log.TakeWriteLatency, ProbeDisk: n.environment.NewDiskProbe(n.dataDirectory), ReadCPUTimes: n.environment.ReadCPUTimes,
 	})
