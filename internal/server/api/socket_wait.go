@@ -11,9 +11,10 @@ const (
 
 // computeChargedWait returns how much of socketWait, the time from a request's arrival until the node read it, counts
 // towards timeout. That is none if timeout has passed, as in a pause, since a 503 would be late too.
-func computeChargedWait(socketWait, timeout time.Duration) time.Duration {
+// It adds schedulingDelay, by which the 503 may follow the timeout.
+func computeChargedWait(socketWait, schedulingDelay, timeout time.Duration) time.Duration {
 	if socketWait < minChargedWait || socketWait >= timeout {
-		return 0
+		socketWait = 0
 	}
-	return max(min(socketWait, timeout-minRemainingTimeout), 0)
+	return max(min(socketWait+schedulingDelay, timeout-minRemainingTimeout), 0)
 }

@@ -34,6 +34,15 @@ func TestChargedWaitLeavesTimeForTheRequest(t *testing.T) {
 	for socketWait, expected := range map[time.Duration]time.Duration{
 		4 * time.Millisecond: 0, 2 * time.Second: 2 * time.Second, 3500 * time.Millisecond: 3 * time.Second, timeout: 0,
 	} {
-		require.Equal(t, expected, computeChargedWait(socketWait, timeout), "socketWait is %s", socketWait)
+		require.Equal(t, expected, computeChargedWait(socketWait, 0, timeout), "socketWait is %s", socketWait)
+	}
+}
+
+func TestSchedulingDelayAdvancesTheRequestTimeout(t *testing.T) {
+	const timeout, schedulingDelay = 4 * time.Second, 900 * time.Millisecond
+	for socketWait, expected := range map[time.Duration]time.Duration{
+		0: schedulingDelay, time.Second: time.Second + schedulingDelay, 2500 * time.Millisecond: 3 * time.Second,
+	} {
+		require.Equal(t, expected, computeChargedWait(socketWait, schedulingDelay, timeout), "socketWait is %s", socketWait)
 	}
 }
