@@ -1,5 +1,7 @@
 # The minimum window under overload
 
+A node with a scheduling delay has since had [a window without that minimum](bugs/overload-silences-requests.md). The rest of this entry still holds for a saturated disk, and for the target of the latency.
+
 ## Problem
 
 Past the limit of the disk, or of the cores at 2 x 40 nodes, admitted actions wait for seconds. The target is 90% of the best throughput at a p99 under 300 ms.

@@ -24,7 +24,9 @@ With a cluster on two shared cores and 3,000 actions/s offered, a separate clien
 The other load on those cores varied more than the builds differ. None of the four runs had a verdict.
 **Cost:** one `getsockopt` per request, not measured. A request that a stalled node would have answered late can get 503.
 
-**Open: a node that is not scheduled when the timer is due.** No timer can answer then. `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` shows that with a pause, and is expected to fail.
+**Fixed: a node on saturated cores.** It [times requests out earlier](overload-silences-requests.md) by its recent scheduling delay.
+
+**Open: a first stall when the timer is due.** No timer can answer then, and nothing announces it. `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` shows that with a pause, and is expected to fail.
 The arrival time is also that of the connection's last data, so it misses a TLS handshake, and the wait of an HTTP/2 request that others have followed.
 
 **Unchanged:** the withdrawal of a verdict can take 2.6 s in the simulation of a network that never ends a dial.

@@ -7,8 +7,9 @@ func (t *Transport) SetTimeoutExtension(extension time.Duration) {
 	t.timeoutExtension.Store(int64(extension))
 }
 
-// GetSchedulingDelay returns half of the extension, which covers the delays of two processes. It is 0 on cores with time to spare.
-func (t *Transport) GetSchedulingDelay() time.Duration { return t.ExtendTimeout(0) / 2 }
+// GetSchedulingDelay returns a third of the extension, which covers the delays of a caller, a callee and the caller again.
+// It is 0 on cores with time to spare.
+func (t *Transport) GetSchedulingDelay() time.Duration { return t.ExtendTimeout(0) / 3 }
 
 // ExtendTimeout adds the last argument of SetTimeoutExtension to a timeout whose expiry causes more work, such as a
 // dial, a hedge or an election. On saturated cores that work would make the next timeout expire too.
