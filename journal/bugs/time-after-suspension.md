@@ -71,12 +71,12 @@ It does not hold for an *answer*, which can wait for a round that runs beside th
 So a witness that was suspended too does not end it. A reply whose time is ahead starts a comparison of all clocks, and the token is judged again.
 
 - A write carries the expiry of its token to the leader, which appends no step from that time on. That stops a write that a resumed site forwards, and one that it appends again after a takeover.
-- An attached leader that reaches the witness appends at once, because the peer has then taken over during any long pause, which voids the step. Every other leader first waits for a round.
+- At first an attached leader that reached the witness appended at once, in the belief that the peer takes over during any long pause, which voids the step. Only the other leaders waited for a round.
 
 **Tests.** `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep`, `TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension` and `TestResumedSiteAppliesNoWriteOfATokenThatExpiredDuringItsSuspension`.
-The first now waits until site a has noticed the loss of the witness. Its former schedule is the first case below. The files `outside_round_test.go` and `freshness/outside_test.go` have the rules.
+The first waits until site a has noticed the loss of the witness. The files `outside_round_test.go` and `freshness/outside_test.go` have the rules.
 
-**Cost.** A normal create or action keeps its one round trip. Two calls cross the link per round, and a node starts at most 250 rounds per second. One more round trip is taken by:
+**Cost.** Two calls cross the link per round, and a node starts at most 250 rounds per second. One more round trip is taken by:
 
 - a step while a site is detached or the witness is out of reach: the longest of 100 views during a catch-up took 67 ms instead of under 50;
 - a purge, hold, import, bulk send, request for a link, or operator's command, once per request;
@@ -91,15 +91,36 @@ Those requests wait for 250 ms more until a lost site is found gone, and for the
 **What failed.** The first version made every read wait. A download then took 31 ms instead of about 1, session reads lost their purpose, and a flood got its 429 only after the round.
 So local reads wait only near their token's expiry, and the wait follows admission.
 
+## A suspension without a takeover (PC5)
+
+**Found by** an independent tester of custody, a model, on processes.
+
+**How it showed.** Two of five machines of a site were suspended for 20 s. 2 and 3 of 48 signatures got the time of the suspension's start, and their envelopes were purged 4 s into a retention of 20 s.
+While site b had no route to the witness, a suspension of site a backdated 12 of 12 signatures.
+
+**Cause.** No takeover follows if only a shard's majority is suspended, if the peer cannot reach the witness, if the witness has just failed, or if the pause ends before the verdict.
+
+**Fix.** No leader relies on a takeover: it appends a step only after an outside round. A forwarded request carries the agreed time of its sender, and needs no round unless that time is over 1 s ahead or the envelope has `expires_at`. Both of the finder's scripts pass.
+
+**Tests.** `TestStepWaitsForAnOutsideRoundUnlessThePeerHasSentTheTime` and `TestSiteThatIsSuspendedAsTheWitnessFailsBackdatesNoStep` fail without the fix.
+
+**Cost.** A create, and an action at its envelope's home, take two round trips between the sites instead of one. So promise A11 holds only for an action that arrives at the other site.
+At 200 actions/s and a round trip of 30 ms, on 2 x 3 nodes that shared four cores of a busy machine, the median create took 69 to 72 ms in two runs, against 36 ms in one run before. That of creates, views and signatures together took 66 to 69 ms against 36 ms.
+A third run, at a load average of several hundred, had medians near 300 ms. Peak throughput was not measured.
+
+| Rejected on paper | Reason |
+| --- | --- |
+| A round beside the step's confirmation | The step's time is hashed before it is shipped, and the peer makes it final before the home has the round's reply. |
+| The peer refuses a step whose time is old | It cannot tell that from a slow link, and only a takeover removes a shipped step. |
+| The home voids its own shipped steps | The peer would have to hold each old step until the home vouches for it, also across restarts and old disks. That is a new rule of the protocol, which was not modeled. It is the only known way back to one round trip. |
+
 ## What remains
 
 | Case | Twin with the same memory and messages | What a fix costs |
 | --- | --- | --- |
-| The witness fails within 0.6 s before the pause or before the takeover, or is paused too, or the other site fails before its takeover. Steps on envelopes without `expires_at` are then backdated until the leader's next round, also those of an expired token, whose answer is withheld. | The site was never paused | A second round trip for every step at its home, by making `isSuspensionVoidable` false; or a new rule by which a site voids its own shipped steps. |
-| A pause that ends before the other site's verdict, after about 1.3 s, backdates such steps by that much. | The same | The same |
-| An upload with an expired token is stored before its round ends. It gets 503, and cleanup deletes it. | The same | A second round trip for every upload |
+| An upload with an expired token is stored before its round ends. It gets 503, and cleanup deletes it. | The site was never paused | A second round trip for every upload |
 | A download or session read accepts a token that expired during a pause of over 8 days, until the first round ends. | The same | A round trip for every download |
 | No reachable process kept running | An isolated site that was never paused | It would refuse creates. |
 | Most clocks stopped, at both sites | The clocks of the few other machines jumped | A minority of machines could stop both sites. |
 
-`TestSiteThatIsSuspendedAsTheWitnessFailsBackdatesNoStep` shows the first case, and is expected to fail.
+`TestIsolatedSiteBackdatesNoStepAfterASuspension` shows the third case, and is expected to fail.

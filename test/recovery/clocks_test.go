@@ -268,11 +268,18 @@ func TestSiteThatResumesWithoutTheWitnessBackdatesNoStep(t *testing.T) {
 	f.requireRightTimesAfterSuspension(func() {})
 }
 
-// The leaders rely on a takeover, because they have not noticed the loss of the witness.
+// The leaders have not noticed the loss of the witness, and no takeover voids their steps.
 func TestSiteThatIsSuspendedAsTheWitnessFailsBackdatesNoStep(t *testing.T) {
-	knownbug.AllowFailure(t, "LE2", "the step has the time of the suspended clocks")
 	f := startClockFixture(t)
 	f.InjectFaults("kill witness")
+	f.requireRightTimesAfterSuspension(func() {})
+}
+
+func TestIsolatedSiteBackdatesNoStepAfterASuspension(t *testing.T) {
+	knownbug.ExpectFailure(t, "LE2", "the step has the time of the suspended clocks")
+	f := startClockFixture(t)
+	f.InjectFaults("kill witness", "kill b")
+	f.WaitForState("a", client.StateAlone)
 	f.requireRightTimesAfterSuspension(func() {})
 }
 

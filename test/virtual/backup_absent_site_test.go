@@ -37,8 +37,9 @@ func TestRunIsCompleteBesideTentativeCreateOfIsolatedSite(t *testing.T) {
 		f, document := newBackupFixture(t), history.NewFile(scenario.SmallFileSize)
 		s.WaitForSuccess("a", s.NewCreate(document))
 		f.runBackup(s.Cluster)
-		s.InjectFaults("cut a witness", "cut a b")
-		create := s.SendOnce("a", s.NewCreate(document))
+		attempt := startAttempt(s, "a", s.NewCreate(document))
+		injectFaultsAfterAppends(s, "cut a witness", "cut a b")
+		create := <-attempt
 		require.True(t, create.IsSuccess(), "%s", create)
 		time.Sleep(6 * time.Second)
 		_, err := f.newSession(s.Cluster).RunBackup(t.Context(), backup.RunOptions{})

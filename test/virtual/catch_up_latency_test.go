@@ -13,12 +13,21 @@ import (
 
 const linkRoundTrip = 30 * time.Millisecond
 
-// countRoundTrips sends a write to site a, which must be two_site.
+// outsideRoundTime precedes a step that its home has received from a client.
+const outsideRoundTime = linkRoundTrip
+
+// injectFaultsAfterAppends takes effect when the writes that have just started at their home are appended, and have not crossed the link.
+func injectFaultsAfterAppends(s *scenario.Scenario, faults ...string) {
+	time.Sleep(outsideRoundTime + linkRoundTrip/3)
+	s.InjectFaults(faults...)
+}
+
+// countRoundTrips sends a write to its home, site a, which must be two_site. It does not count the outside round.
 func countRoundTrips(t *testing.T, s *scenario.Scenario, attempt scenario.AttemptFunc) int {
 	t.Helper()
 	operation := s.SendOnce("a", attempt)
 	require.Equal(t, client.TwoSite, operation.Durability, "%s", operation)
-	return int((operation.End - operation.Start) / linkRoundTrip)
+	return int((operation.End - operation.Start - outsideRoundTime) / linkRoundTrip)
 }
 
 func TestStepThatNamesARecentUploadTakesOneRoundTrip(t *testing.T) {

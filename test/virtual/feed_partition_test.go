@@ -116,8 +116,9 @@ func TestIsolatedSiteDeliversNewEnvelopesAfterAnUndecidedStep(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		sharedID, consumer := s.CreateEnvelope("a"), &feedConsumer{scenario: s}
 		require.NoError(t, consumer.readToEnd(t, "a"))
-		s.InjectFaults("cut a witness", "cut a b")
-		require.False(t, s.SendOnce("a", s.NewAction(sharedID, client.StepView)).IsSuccess())
+		view := startAttempt(s, "a", s.NewAction(sharedID, client.StepView))
+		injectFaultsAfterAppends(s, "cut a witness", "cut a b")
+		require.False(t, (<-view).IsSuccess())
 		privateID := s.CreateEnvelope("a")
 		err := consumer.readToEnd(t, "a")
 		require.True(t, consumer.hasEvent(privateID), "the feed lacks the acknowledged create: %v", err)
@@ -130,12 +131,13 @@ func TestCursorDeliversEachStepOnceAfterItPassedUndecidedOnes(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, limit %d", name, limit), func(t *testing.T) {
 				scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 					sharedID, consumer := s.CreateEnvelope("a"), &feedConsumer{scenario: s, limit: limit}
-					s.InjectFaults("cut a witness", witnessFault, "cut a b")
 					firstView := startAttempt(s, "a", s.NewAction(sharedID, client.StepView))
-					time.Sleep(50 * time.Millisecond)
+					time.Sleep(time.Millisecond)
 					keptCreate := s.NewCreate(history.NewFile(scenario.SmallFileSize))
 					keptAttempt := startAttempt(s, "a", keptCreate)
-					require.False(t, s.SendOnce("a", s.NewAction(sharedID, client.StepView)).IsSuccess())
+					secondView := startAttempt(s, "a", s.NewAction(sharedID, client.StepView))
+					injectFaultsAfterAppends(s, "cut a witness", witnessFault, "cut a b")
+					require.False(t, (<-secondView).IsSuccess())
 					<-firstView
 					<-keptAttempt
 					keptID, privateID := s.WaitForSuccess("a", keptCreate).EnvelopeID, s.CreateEnvelope("a")
@@ -186,11 +188,11 @@ func TestCursorSkipsOnlyTheRecoveredStepsThatItHasDelivered(t *testing.T) {
 func TestSiteDeliversMirroredCreatesBehindAnUndecidedStepInAOneWayCut(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		sharedID, consumer := s.CreateEnvelope("a"), &feedConsumer{scenario: s}
-		s.InjectFaults("kill witness", "cut a b --one-way")
+		s.InjectFaults("kill witness")
 		view := startAttempt(s, "a", s.NewAction(sharedID, client.StepView))
-		time.Sleep(50 * time.Millisecond)
 		create := s.NewCreate(history.NewFile(scenario.SmallFileSize))
 		firstAttempt := startAttempt(s, "b", create)
+		injectFaultsAfterAppends(s, "cut a b --one-way")
 		<-view
 		<-firstAttempt
 		id := s.WaitForSuccess("a", create).EnvelopeID

@@ -63,13 +63,13 @@ func countMessagesPerRequest(t *testing.T, s *scenario.Scenario, method string, 
 	return count
 }
 
-// A round to all four followers at both sites takes 16 messages. The ticks during one request add 5 to a view.
+// A round to all four followers at both sites takes 16 messages. The ticks during one request add 5 to a view, and up to 8 during its outside round.
 // The echo of its state hash adds 14 at the home, where it involves all followers.
 func TestRequestsInvolveOnlyAQuorumOfFiveReplicas(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		envelopeID := s.CreateEnvelope("a")
 		assert.Less(t, countMessagesPerRequest(t, s, "RaftFrame", func() scenario.AttemptFunc { return s.NewRead(envelopeID) }), 11.0)
-		assert.Less(t, countMessagesPerRequest(t, s, "RaftFrame", func() scenario.AttemptFunc { return s.NewAction(envelopeID, client.StepView) }), 19.0+14)
+		assert.Less(t, countMessagesPerRequest(t, s, "RaftFrame", func() scenario.AttemptFunc { return s.NewAction(envelopeID, client.StepView) }), 19.0+14+8)
 		s.CheckHistory()
 	}, withOneShard, withFiveReplicas, scenario.WithoutCleanup)
 }
@@ -83,25 +83,25 @@ func TestSilentFollowerDelaysARequestOnlyUntilTheHedge(t *testing.T) {
 			if node.Site != "a" || readNodeMetric(t, s, node, "serafin_shards_led") > 0 {
 				continue
 			}
-			for _, attempt := range []scenario.AttemptFunc{s.NewRead(envelopeID), s.NewAction(envelopeID, client.StepView)} {
+			for limit, attempt := range map[time.Duration]scenario.AttemptFunc{waitLimit: s.NewRead(envelopeID), waitLimit + outsideRoundTime: s.NewAction(envelopeID, client.StepView)} {
 				s.ViewEnvelope("b1", envelopeID)
 				time.Sleep(time.Second)
 				s.ApplyFaults("cut " + node.Name + " a")
 				operation := s.SendOnce("b1", attempt)
 				s.ApplyFaults("heal")
 				require.True(t, operation.IsSuccess(), "%s", operation)
-				s.ReportTiming("wait without "+node.Name, operation.End-operation.Start, waitLimit)
+				s.ReportTiming("wait without "+node.Name, operation.End-operation.Start, limit)
 			}
 		}
 		s.CheckHistory()
 	}, withOneShard, withFiveReplicas, scenario.WithoutCleanup)
 }
 
-// A pair of probes every 25 ms takes over 5 messages per create.
+// A pair of probes every 25 ms takes over 5 messages in each of the two round trips of a create.
 func TestLinkWithoutAQueueIsProbedOncePerInterval(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		newCreate := func() scenario.AttemptFunc { return s.NewCreate(history.NewFile(scenario.SmallFileSize)) }
-		assert.Less(t, countMessagesPerRequest(t, s, "TransferProbe", newCreate), 3.0)
+		assert.Less(t, countMessagesPerRequest(t, s, "TransferProbe", newCreate), 2*3.0)
 	}, withOneShard, scenario.WithoutCleanup)
 }
 

@@ -30,11 +30,14 @@ const (
 // it waits in series after the freshness round. The upper quartile excludes the first use of a connection, and nodes that are their own leader or replica.
 func assertHopCount(t *testing.T, s *scenario.Scenario, name, site string, maxHopCount int, newAttempt func(index int) scenario.AttemptFunc) {
 	t.Helper()
-	hopCounts := make([]int, hopSampleCount)
+	hopCounts, linkTime := make([]int, hopSampleCount), linkRoundTrip
+	if isWriteAtHome := site == "a" && name != "read"; isWriteAtHome {
+		linkTime += outsideRoundTime
+	}
 	for index := range hopCounts {
 		operation := s.SendOnce(site+strconv.Itoa(1+index%hopNodeCount), newAttempt(index))
 		require.True(t, operation.IsSuccess() && operation.Durability != client.SingleSite, "%s", operation)
-		hopCounts[index] = int((operation.End-operation.Start-linkRoundTrip)/hopDelay) - 2*freshnessRoundTripCount
+		hopCounts[index] = int((operation.End-operation.Start-linkTime)/hopDelay) - 2*freshnessRoundTripCount
 	}
 	slices.Sort(hopCounts)
 	t.Logf("%s at site %s: %v", name, site, hopCounts)
@@ -51,7 +54,7 @@ func newSignature(s *scenario.Scenario, envelopeID, partyID, uploadSite string) 
 	return s.NewWrite(envelopeID, request)
 }
 
-// Each request crosses the link twice. The call to the leader and a commit at each site add 6 hops. See journal/serial-path.md.
+// Each request crosses the link twice, after any outside round. The call to the leader and a commit at each site add 6 hops. See journal/serial-path.md.
 func TestRequestsWaitForFewLocalHopsInSeries(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		newCreate := func(int) scenario.AttemptFunc { return s.NewCreate(history.NewFile(scenario.SmallFileSize)) }

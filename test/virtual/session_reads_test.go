@@ -118,12 +118,16 @@ func TestReceiptHasTheRecordWithoutASecondRoundTrip(t *testing.T) {
 			_, err := api.ApplyAction(t.Context(), id, view)
 			require.NoError(t, err)
 			view.IdempotencyKey, view.IncludesRecord, view.Metadata = strconv.Itoa(index), true, nil
-			for range 2 { // The second attempt is a repeat.
+			for _, isRepeat := range []bool{false, true} {
+				limit := 2 * linkRoundTrip
+				if isAtHome := index%2 == 0; isAtHome && !isRepeat {
+					limit += outsideRoundTime
+				}
 				time.Sleep(linkRoundTrip)
 				startTime := time.Now()
 				receipt, err := api.ApplyAction(t.Context(), id, view)
 				require.NoError(t, err)
-				require.Less(t, time.Since(startTime), 2*linkRoundTrip)
+				require.Less(t, time.Since(startTime), limit)
 				require.NotNil(t, receipt.Record)
 				require.Equal(t, 2*index+3, receipt.Record.Version)
 				require.NoError(t, receipt.Record.Verify(nil))

@@ -100,7 +100,7 @@ func (r *Replica) PrepareSignature(key ids.EnvelopeKey, stepType envelope.StepTy
 	files := getStepFiles(key, target.steps)
 	check := l.startEarlyCheck(files, ids.SpeculativeCheck)
 	if l.announcedChecks.checks[announcementID] = check; isRequestComplete {
-		check.clockComparison = l.failover.requestClockComparison(target)
+		check.clockComparison = l.failover.requestClockComparison(target, 0)
 	}
 	if target.state.IsCompletedBy(&envelope.Request{Type: stepType}) {
 		l.environment.PrefetchPins(files)

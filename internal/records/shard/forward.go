@@ -157,6 +157,9 @@ func (f *forwarder) sendForwardBatch(waiters []suspension) {
 		request.Operations = append(request.Operations, forwarded)
 	}
 	request.TimeoutMilliseconds = uint32(timeout.Milliseconds())
+	if timeUnixMicro, isCertain := f.operations.evaluator.readStepTime(); isCertain {
+		request.TimeUnixMicro = timeUnixMicro
+	}
 	call := &Call{Operations: request}
 	acceptReply := f.peer.preparePeerCall(call)
 	f.environment.CallPeer(call, timeout+sweepInterval, func(reply *Reply, err error) {

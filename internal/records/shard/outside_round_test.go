@@ -10,11 +10,16 @@ import (
 	"serafin.example/store/internal/base/problem"
 )
 
-func TestStepWaitsForAnOutsideRoundUnlessATakeoverWouldVoidIt(t *testing.T) {
-	for name, test := range map[string]struct{ isDetached, isWitnessReachable, waits bool }{
-		"attached":            {false, true, false},
-		"without the witness": {false, false, true},
-		"detached":            {true, true, true},
+func TestStepWaitsForAnOutsideRoundUnlessThePeerHasSentTheTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		isDetached bool
+		peerTime   time.Time
+		waits      bool
+	}{
+		"attached":                   {false, time.UnixMicro(0), true},
+		"detached":                   {true, time.UnixMicro(0), true},
+		"forwarded":                  {false, time.Now(), false},
+		"forwarded, with later time": {false, time.Now().Add(time.Hour), true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			group, ended := newSitePair(t).groups[ids.SiteA], make(chan struct{})
@@ -23,9 +28,10 @@ func TestStepWaitsForAnOutsideRoundUnlessATakeoverWouldVoidIt(t *testing.T) {
 			}
 			state := group.replicas[0].machine
 			state.options.Clocks.RequestOutsideRound = func(func()) <-chan struct{} { return ended }
-			state.options.Clocks.IsWitnessReachable = func() bool { return test.isWitnessReachable }
-			logPosition := state.header.Protocol.LogPosition
-			getReply := group.startCall(decodeCall(encodeWriteCall(newLifecycleAppend(1, 0))))
+			state.options.Clocks.ReadAgreedTime = func() (time.Time, bool) { return time.Now(), true }
+			logPosition, call := state.header.Protocol.LogPosition, decodeCall(encodeWriteCall(newLifecycleAppend(1, 0)))
+			call.Operations.TimeUnixMicro = test.peerTime.UnixMicro()
+			getReply := group.startCall(call)
 			require.Equal(t, test.waits, state.header.Protocol.LogPosition == logPosition)
 			group.postEvent(func() { close(ended) })
 			group.pair.runEvents()
