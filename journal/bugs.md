@@ -10,7 +10,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | --- | --- | --- | --- |
 | GT8 | open | `TestOverloadOfManyNodesAdmitsNoRequestThatWaitsBeyondItsTimeout` | [overload-silences-requests](bugs/overload-silences-requests.md) |
 | GT10 | open | `TestCatchUpDoesNotStarveLiveRequests` | [catch-up-starves-signers](bugs/catch-up-starves-signers.md) |
-| GT9 | open | `TestNodesThatShareACoreDoNotKeepReportingEachOtherAsDown` | [idle-nodes-never-become-ready](bugs/idle-nodes-never-become-ready.md) |
+| GT9 | fixed | `TestNodesThatShareACoreDoNotKeepReportingEachOtherAsDown`, `TestNodesWithASchedulingDelayFindEachOtherUp`, `TestFailuresAreDetectedDespiteASchedulingDelay` | [idle-nodes-never-become-ready](bugs/idle-nodes-never-become-ready.md) |
 | GO13b | open | `TestUploadsContinueBesideAStalledFileChannel` | [uploads-fail-beside-stalled-file-channel](bugs/uploads-fail-beside-stalled-file-channel.md) |
 | HA2 | open | `TestIDOfAnotherTenantIsNeverReportedAsLost` | [foreign-id-reported-as-lost](bugs/foreign-id-reported-as-lost.md) |
 | OV1 | open | `TestOverloadOfSeveralNodesKeepsTheLatency` | [minimum-window](minimum-window.md) |
@@ -24,7 +24,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bugs/late-verdict.md) |
 | K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites`, `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` | [stop-leaves-writes-ambiguous](bugs/stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bugs/snapshots-block-writes.md) |
 | U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestColdStartOfAShardAtARunningSiteGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestUnacknowledgedStepForksNothingAfterAPowerLoss` | [return-stalls-signing](bugs/return-stalls-signing.md), [needless-fork](bugs/needless-fork.md), [false-cold-start](bugs/false-cold-start.md), [all-clocks-stopped](bugs/all-clocks-stopped.md) |
-| EE8 | open | `TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName` | [invited-name-reissued](bugs/invited-name-reissued.md) |
+| EE8 | fixed | `TestRestoredSiteAndOperatorDirectoryReissueNoInvitedName` | [invited-name-reissued](bugs/invited-name-reissued.md) |
 | TK1 | open | `TestChangeOfPermissionsIsNoRestore` | [chmod-looks-like-restore](bugs/chmod-looks-like-restore.md) |
 | Z19 | open | `TestWaitForAFirstBootstrapNamesAReadOnlyMarker`, `TestFirstStartWithAReadOnlyConfigurationBecomesReady` | [read-only-first-start](bugs/read-only-first-start.md) |
 | RD1 | open | `TestSiteWithEvidenceOfItsRestoreRefusesUnknownKeys`, `TestMarkedRepeatOfAForgottenCreateWaitsForRecovery`, `TestNextEpochRepeatsNoKeyOfTheStoredEpochOrItsSuccessors`, `TestRepeatOfACreateThatARestoreErasedMakesNoSecondEnvelope`, `TestMarkedRepeatWaitsForTheVotersThatHaveItsEnvelope` | Fixed wherever there is evidence: [forgotten-creates](forgotten-creates.md) |
@@ -39,11 +39,11 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | U5 | open | `TestReportNamesSlowRequestsThatNoFaultExplains`, `TestSlowRequestHasItsConnectDurationAndAnswerID`, `TestNoRequestWaitsForASecondWithoutAFault` | [shortfalls-of-unreleased-work](bugs/shortfalls-of-unreleased-work.md) |
 | CI5 | open | `TestLostFilesOfASiteThatStartedEmptyNeedItsDeclaration`, `TestDeclarationEndsUnderLoadJustAfterTheDestroyedSiteStartedEmpty` | [declaration-hang-after-empty-start](bugs/declaration-hang-after-empty-start.md) |
 | EE6 | open | `TestPowerCutWithAKeyPendingAtBothSitesNeedsNoOperator` | [reboot-after-graceful-stop](bugs/reboot-after-graceful-stop.md) |
-| JF1 | open | `TestWriteBeyondItsBudgetFindsRecentDamage` | [large-write-reuses-file-checks](bugs/large-write-reuses-file-checks.md) |
-| JP7 | open | `TestReleaseOfATenantHoldFailsIfAPlacementOutlastsIt`, `TestLatePlacementThatHasReadATenantHoldDoesNotOutlastItsRelease` | [late-placement-outlasts-release](bugs/late-placement-outlasts-release.md) |
+| JF1 | open | `TestWriteBeyondItsBudgetFindsRecentDamage`, `TestBothSitesVerifyLargeFilesWithTheCheckIDOfTheSignature`, `TestOnlyTheAttemptsOfOneWriteShareACheckID`, `TestGateBeyondItsBudgetFindsRecentDamage` | [large-write-reuses-file-checks](bugs/large-write-reuses-file-checks.md) |
+| JP7 | fixed | `TestReleaseOfATenantHoldFailsIfAPlacementOutlastsIt`, `TestLatePlacementThatHasReadATenantHoldDoesNotOutlastItsRelease`, `TestReleaseOfATenantHoldEndsNoPlacementThatWasWrittenAfterItsRead`, `TestLateTenantUpdateDoesNotOutlastItsSuccessfulRelease` | [late-placement-outlasts-release](bugs/late-placement-outlasts-release.md) |
 | TW3 | open | `TestRowIsAcceptedInACutThatDropsTheDenialReply`, `TestKeyThatBothSitesHaveDeniedIsCreatedOnceTheyMeet`, `TestKeyInDoubtIsDeniedAndCreatedAtTheOtherSite`, `TestRowForwardedToSiteBIsAcceptedInACutWithoutTheWitness` | [cut-drops-denial-reply](bugs/cut-drops-denial-reply.md) |
 | JM4 | open | `TestForwardedRowHasOneEnvelopeAfterTheIsolationOfSiteB`, `TestForwardedRowHasOneEnvelopeAfterTheIsolationOfSiteA` | [forwarded-create-is-kept](bugs/forwarded-create-is-kept.md) |
-| JQ5 | open | `TestRunIsCompleteBesideTentativeCreateOfIsolatedSite` | [absent-site-keeps-runs-incomplete](bugs/absent-site-keeps-runs-incomplete.md) |
+| JQ5 | fixed | `TestRunIsCompleteBesideTentativeCreateOfIsolatedSite`, `TestComparisonIsCompleteWithoutEnvelopeOfUnreachableSite` | [absent-site-keeps-runs-incomplete](bugs/absent-site-keeps-runs-incomplete.md) |
 | GH2 | fixed | `TestFeedReportsADuplicateToAConsumerThatChangesSite`, `TestFeedMustReportExactlyTheDuplicates` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
 | GK2 | fixed | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
 | GC6 | fixed | `TestFeedReportsADuplicateToAConsumerThatChangesSite` | [duplicate-unreported-after-site-change](bugs/duplicate-unreported-after-site-change.md) |
@@ -771,3 +771,36 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | TW1 | fixed | `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
 | TY2 | fixed | `TestOnlyRowsThatASiteMayHoldBlockTheOtherSite` | [definite-results-block-both-sites](bugs/definite-results-block-both-sites.md) |
 | TY1 | fixed | None: its code is [deleted](minimum-version.md) | [old-nodes-end-the-admission-wait](bugs/old-nodes-end-the-admission-wait.md) |
+| PF1 | fixed | `TestLateDeletionOfSharedFileCostsNoEnvelope`, `TestRepeatedDeletionOfRootIsRecordedUntilItExpires` | [late-deletion-of-shared-file](bugs/late-deletion-of-shared-file.md) |
+| PF2 | fixed | `TestAttachOfASettingRecordsNoEndpointOfACopy` | [setting-attaches-a-copy](bugs/setting-attaches-a-copy.md) |
+| PF3 | fixed | `TestRepeatOfAForwardedRowNamesTheSiteThatMayApplyIt` | [forwarded-row-repeats-without-strict](bugs/forwarded-row-repeats-without-strict.md) |
+| PF4 | fixed | `TestBulkSendRepeatsASingleSiteUploadBehindOneLoadBalancer` | [upload-behind-load-balancer](bugs/upload-behind-load-balancer.md) |
+| PF5 | fixed | `TestCursorSkipsTheRecoveredStepsOfTwoLostGroups` | [second-loss-repeats-steps](bugs/second-loss-repeats-steps.md) |
+| PF6 | fixed | `TestFileThatOnlyAnAwaitedArchiveHasIsNotLost`, `TestSiteOnOldDisksThatIsInSyncBesideAnAwaitedArchiveHasAllFiles` | [awaited-archive-counts-as-loss](bugs/awaited-archive-counts-as-loss.md) |
+| PF7 | fixed | `TestForwardedRowHasOneEnvelopeAfterAnElectionAtTheIsolatedSiteB` | [election-keeps-forwarded-create](bugs/election-keeps-forwarded-create.md) |
+| PF8 | fixed | `TestWriteThatRepairHasOvertakenReportsANewFile` | [repair-overtakes-upload](bugs/repair-overtakes-upload.md) |
+| PF9 | open | `TestSiteDeliversAcknowledgedCreatesBehindAnEnvelopeWithAnUndecidedPurge` | [undecided-purge-holds-back-creates](bugs/undecided-purge-holds-back-creates.md) |
+| PF10 | fixed | `TestWitnessWithAnEarlierQueryExcludesNoGrant`, `TestWitnessWithAnEarlierQueryProvesNoCoverage` | [obsolete-witness-excludes-grant](bugs/obsolete-witness-excludes-grant.md) |
+| PF11 | open | `TestStepThatADoubtfulTakeoverSkipsIsDeliveredOnce` | [skipped-step-is-delivered-twice](bugs/skipped-step-is-delivered-twice.md) |
+| PG1 | fixed | `TestCPUTimesOmitCoresOutsideTheAffinityMask` | [idle-cores-outside-the-affinity-mask](bugs/idle-cores-outside-the-affinity-mask.md) |
+| PE1 | fixed | `TestPurgeOfForkGetsNoDisputedTime` | [resolved-purge-has-disputed-time](bugs/resolved-purge-has-disputed-time.md) |
+| PE2 | fixed | `TestRecordFromTheFutureIsListedSinceItsTime` | [audit-record-from-the-future](bugs/audit-record-from-the-future.md) |
+| PE3 | fixed | `TestRestartedNodeTakesTheLeadOfADisputeFromItsNeighbors`, `TestRestartedNodeDisputesTheTimeWhileANeighborHasMeasuredASuspension` | [restart-forgets-disputed-lead](bugs/restart-forgets-disputed-lead.md) |
+| PE4 | fixed | `TestBackupGivesNoPurgeADisputedTime` | [backup-dates-purge-in-dispute](bugs/backup-dates-purge-in-dispute.md) |
+| PE5 | fixed | `TestPolicyOnATenantIDIsListedAsInForce` | [alias-policy-listed-as-incomplete](bugs/alias-policy-listed-as-incomplete.md) |
+| PE6 | fixed | `TestCopyThatAnyStepHasAttachedIsNewContentUnderAnInitialName`, `TestReplacedVersionOfALaterDocumentStaysReplacedUnderAnInitialName` | [signed-copy-keeps-original-current](bugs/signed-copy-keeps-original-current.md) |
+| PE7 | fixed | `TestExpressCopyDefersTheStartOfRetention` | [express-copy-lacks-retention-start](bugs/express-copy-lacks-retention-start.md) |
+| PC7 | fixed | `TestQuotaHoldsAfterARestartOfAWholeSite` | [site-restart-forgets-quotas](bugs/site-restart-forgets-quotas.md) |
+| PC8 | fixed | `TestFenceInALinkCutIsRefusedWhileTheNodesOfTheOtherSiteAreSeparated` | [fence-beside-separated-nodes](bugs/fence-beside-separated-nodes.md) |
+| PD1 | fixed | `TestInterimResponsesAreProgressOverHTTP2` | [large-files-silence-writes](bugs/large-files-silence-writes.md) |
+| PD2 | fixed | `TestLongWaitOfAnyRequestIsNeverSilentFor4Seconds`, `TestSlowBodyGetsNoInterimResponse`, `TestLongUploadContinuesWhenItsClientHasGone` | [large-files-silence-writes](bugs/large-files-silence-writes.md) |
+| PD3 | fixed | `TestLongWaitOfAnyRequestIsNeverSilentFor4Seconds` | [large-files-silence-writes](bugs/large-files-silence-writes.md) |
+| PA1 | fixed | `TestFeedMarksOnlyTheSecondCreateOfAKeyAfterACut`, `TestFeedMustReportExactlyTheDuplicates` | [both-creates-are-duplicates](bugs/both-creates-are-duplicates.md) |
+| PD4 | fixed | `TestHTTP2StreamIsNotResetWhileItsBodyArrives`, `TestHTTP2RefusalEndsIfTheClientStopsItsBody` | [early-refusal-over-http2](bugs/early-refusal-over-http2.md) |
+| PD5 | fixed | `TestEventsLowerNoVersionOfASessionRead` | [feed-lowers-remembered-version](bugs/feed-lowers-remembered-version.md) |
+| PH1 | open | `TestCreatesContinueWhileShardOfOtherSiteAwaitsDisks` | [leaderless-shard-blocks-creates](bugs/leaderless-shard-blocks-creates.md) |
+| PH2 | fixed | `TestUndecidedPurgeAnswers410AfterDeclaration` | [undecided-purge-after-declaration](bugs/undecided-purge-after-declaration.md) |
+| PH3 | fixed | `TestDrainMovesNoTrafficToSiteWithShardsInDoubt` | [drain-ignores-doubt](bugs/drain-ignores-doubt.md) |
+| PH4 | fixed | `TestRestoreRepeatsRequestsForUnreachableHomeUntilRetryTimeout` | [restore-ignores-retry-timeout](bugs/restore-ignores-retry-timeout.md) |
+| PH5 | fixed | `TestHoldsOfVersion6AreRestoredThroughNodesOfRelease03` | [restore-through-old-node-waits](bugs/restore-through-old-node-waits.md) |
+| PH6 | fixed | `TestStopPublishesFinalCounterIfHistoryChangesDuringItsSave` | [stop-publishes-no-final-counter](bugs/stop-publishes-no-final-counter.md) |
