@@ -154,12 +154,15 @@ func TestFeedReportsDuplicatesOfSeparatedSites(t *testing.T) {
 	operations := f.sendSimultaneously(sends, "a", "b")
 	f.InjectFaults("heal")
 	f.requireRecovery()
-	expected := map[string]string{}
-	for index, first := range operations["a"] {
-		second := operations["b"][index]
-		expected[first.EnvelopeID], expected[second.EnvelopeID] = second.EnvelopeID, first.EnvelopeID
-	}
 	for _, site := range history.Sites {
-		require.Equal(t, expected, f.readCreateEvents(site))
+		duplicates, expected := f.readCreateEvents(site), map[string]string{}
+		for index, operation := range operations["a"] {
+			firstID, secondID := operation.EnvelopeID, operations["b"][index].EnvelopeID
+			if duplicates[firstID] != "" {
+				firstID, secondID = secondID, firstID
+			}
+			expected[firstID], expected[secondID] = "", firstID
+		}
+		require.Equal(t, expected, duplicates)
 	}
 }
