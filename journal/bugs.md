@@ -8,7 +8,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
-| GT8 | open | `TestOverloadOfManyNodesAdmitsNoRequestThatWaitsBeyondItsTimeout` | [overload-silences-requests](bugs/overload-silences-requests.md) |
+| GT8 | fixed | `TestOverloadOfManyNodesAdmitsNoRequestThatWaitsBeyondItsTimeout`, `TestSchedulingDelayCausesNoRefusalBelowCapacity`, `TestSchedulingDelayAdvancesTheRequestTimeout` | [overload-silences-requests](bugs/overload-silences-requests.md) |
 | GT10 | open | `TestCatchUpDoesNotStarveLiveRequests` | [catch-up-starves-signers](bugs/catch-up-starves-signers.md) |
 | GT9 | fixed | `TestNodesThatShareACoreDoNotKeepReportingEachOtherAsDown`, `TestNodesWithASchedulingDelayFindEachOtherUp`, `TestFailuresAreDetectedDespiteASchedulingDelay` | [idle-nodes-never-become-ready](bugs/idle-nodes-never-become-ready.md) |
 | GO13b | open | `TestUploadsContinueBesideAStalledFileChannel` | [uploads-fail-beside-stalled-file-channel](bugs/uploads-fail-beside-stalled-file-channel.md) |
@@ -804,3 +804,4 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | PH4 | fixed | `TestRestoreRepeatsRequestsForUnreachableHomeUntilRetryTimeout` | [restore-ignores-retry-timeout](bugs/restore-ignores-retry-timeout.md) |
 | PH5 | fixed | `TestHoldsOfVersion6AreRestoredThroughNodesOfRelease03` | [restore-through-old-node-waits](bugs/restore-through-old-node-waits.md) |
 | PH6 | fixed | `TestStopPublishesFinalCounterIfHistoryChangesDuringItsSave` | [stop-publishes-no-final-counter](bugs/stop-publishes-no-final-counter.md) |
+| PC5 | fixed | `TestStepWaitsForAnOutsideRoundUnlessThePeerHasSentTheTime`, `TestSiteThatIsSuspendedAsTheWitnessFailsBackdatesNoStep` | [time-after-suspension](bugs/time-after-suspension.md) |
