@@ -8,11 +8,12 @@ A client that limited silence to 6 s, as the manual advises, never succeeded. Ov
 **Cause.** The fix of [K15](damaged-file-answers.md) gave interim responses to one handler, but any request's timeout restarts with progress that its client cannot see.
 The Go client saw an interim response only as a TCP segment, which on a shared connection counts for no request.
 
-**Fix.** Every request of a tenant, except a feed read, gets an interim response after 3 s of silence, until its response begins. The time of the body's transfer is no silence.
+**Fix.** Every request with a token or link, except a feed read, gets an interim response after 3 s of silence, until its response begins. The time of the body's transfer is no silence.
+That includes operators: another tester's histories had `tenant set` silent for up to 7 s while its shards answered one by one.
 The Go client counts each as progress. The Python example sends its body as a stream, because `urllib` applies its timeout to the whole of a byte string.
 
 **Rejected.** Ending a write when an interim response fails, as a read does. A client that limits the total time would then restart a long fetch with each repeat.
 
 **Cost.** One timer per request. A client that rejects an unrequested `100 Continue` now fails on such writes too, unless it sends `Sec-Fetch-Mode`.
 
-**Tests.** `TestLongWaitOfAnyRequestIsNeverSilentFor4Seconds`, `TestSlowBodyGetsNoInterimResponse`, `TestLongUploadContinuesWhenItsClientHasGone`, `TestInterimResponsesAreProgressOverHTTP2`.
+**Tests.** `TestLongWaitOfAnyRequestIsNeverSilentFor4Seconds`, `TestLongCommandOfAnOperatorIsNeverSilentFor4Seconds`, `TestSlowBodyGetsNoInterimResponse`, `TestLongUploadContinuesWhenItsClientHasGone`, `TestInterimResponsesAreProgressOverHTTP2`.

@@ -74,13 +74,24 @@ func TestFeedMarksOnlyTheSecondCreateOfAKeyAfterACut(t *testing.T) {
 		envelopeIDs := []string{s.WaitForSuccess("a", create).EnvelopeID, s.WaitForSuccess("b", create).EnvelopeID}
 		s.InjectFaults("heal")
 		s.WaitUntilHealthy()
-		for _, site := range bothSites {
-			consumer := &feedConsumer{scenario: s}
-			require.NoError(t, consumer.readToEnd(t, site))
-			events := slices.DeleteFunc(consumer.events, func(event client.Event) bool { return !slices.Contains(envelopeIDs, event.EnvelopeID) })
-			require.Len(t, events, 2)
-			require.Equal(t, []string{"", events[0].EnvelopeID}, []string{events[0].DuplicateOf, events[1].DuplicateOf})
+		checkCreates := func() (secondID string) {
+			for _, site := range bothSites {
+				consumer := &feedConsumer{scenario: s}
+				require.NoError(t, consumer.readToEnd(t, site))
+				events := slices.DeleteFunc(consumer.events, func(event client.Event) bool {
+					return event.Version != 1 || !slices.Contains(envelopeIDs, event.EnvelopeID)
+				})
+				require.Len(t, events, 2)
+				require.Equal(t, []string{"", events[0].EnvelopeID}, []string{events[0].DuplicateOf, events[1].DuplicateOf})
+				secondID = events[1].EnvelopeID
+			}
+			return secondID
 		}
+		duplicateID := checkCreates()
+		s.WaitForSuccess("a", s.NewAction(duplicateID, client.StepVoid))
+		s.WaitForSuccess("a", s.NewPurge(duplicateID))
+		s.WaitUntilHealthy()
+		require.Equal(t, duplicateID, checkCreates())
 	}, useOneShard)
 }
 

@@ -144,3 +144,13 @@ func TestLongUploadContinuesWhenItsClientHasGone(t *testing.T) {
 		require.NoError(t, <-results)
 	})
 }
+
+func TestLongCommandOfAnOperatorIsNeverSilentFor4Seconds(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, f *fixture) {
+		f.limits.progressTimeout = defaultLimits.progressTimeout
+		request := f.startPipeServer().buildRequest(testRequest{method: http.MethodGet, path: "/v1/status", headers: headers{"Authorization": "Bearer " + f.operatorToken}})
+		status, interimStatuses := f.sendWithDelay(t.Context(), request, func(ctx context.Context) error { return sleepUntimed(ctx, 7*time.Second) })
+		require.Equal(t, http.StatusOK, status)
+		require.Equal(t, []int{100, 100}, interimStatuses)
+	})
+}
