@@ -81,14 +81,19 @@ func (c *Clock) GetEarliestReportedTime() time.Time {
 	return c.GuessTime().Add(-cmp.Or(c.latest.Load(), &estimate{}).getContestedRange().lag)
 }
 
-// getContestedRange returns the part of the dispute that applies to tokens and links. One location cannot contest a time that
-// two have confirmed, or that a measured suspension explains. The lag of a site that has started in isolation is no report.
-func (e *estimate) getContestedRange() dispute {
-	switch {
-	case e.isConfirmed || e.isAfterSuspension:
-		return dispute{}
-	case e.dispute.lag >= e.agreed:
-		return dispute{lead: e.dispute.lead}
+// getContestedRange returns the part of the dispute that applies to tokens and links. One location contests a time that
+// two have confirmed only within its possible drift. The lag of a site that has started in isolation is no report.
+func (e *estimate) getContestedRange() (contested dispute) {
+	for _, found := range e.locationDisputes {
+		if !e.isConfirmed || max(found.lag, found.lead) <= getMaxDrift(e.agreed, e.confirmationTime)+outvotingMargin {
+			contested = contested.mergeDispute(found)
+		}
+	}
+	if e.isConfirmed {
+		return contested
+	}
+	if e.dispute.lag >= e.agreed {
+		return dispute{lag: contested.lag, lead: e.dispute.lead}
 	}
 	return e.dispute
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/ids"
 )
 
 // tolerance is the difference up to which two clocks agree, and up to which a wall clock has not been set.
@@ -92,9 +93,12 @@ type estimate struct {
 	agreed time.Duration
 	// disputedLead is the length of a suspension that only one process has measured, or that a site and the witness contradict. agreed does not include it.
 	disputedLead time.Duration
-	// isAfterSuspension and isConfirmed are the fields of clockReport.
+	// isAfterSuspension, isConfirmed and confirmationTime are the fields of clockReport.
 	isAfterSuspension, isConfirmed bool
-	dispute                        dispute
+	confirmationTime               time.Duration
+	// dispute includes all of locationDisputes.
+	dispute          dispute
+	locationDisputes map[ids.Site]dispute
 }
 
 func (e *estimate) getTime(now clock.Reading) time.Duration {

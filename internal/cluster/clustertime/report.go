@@ -15,7 +15,8 @@ const (
 	fieldUptime
 	fieldProcessID
 	fieldIsAfterSuspension
-	fieldIsConfirmed
+	// fieldConfirmationTime is 0 for an unconfirmed time.
+	fieldConfirmationTime
 	fieldLead
 	fieldCount
 )
@@ -34,7 +35,7 @@ func (r *clockReport) encodeReply() (reply []byte) {
 		fields[fieldIsAfterSuspension] = 1
 	}
 	if r.isConfirmed {
-		fields[fieldIsConfirmed] = 1
+		fields[fieldConfirmationTime] = uint64(r.confirmationTime)
 	}
 	for _, field := range fields {
 		reply = binary.BigEndian.AppendUint64(reply, field)
@@ -57,8 +58,8 @@ func decodeReply(node ids.NodeID, reply []byte, elapsed time.Duration) *clockRep
 	}
 	report := &clockReport{node: node, processID: fields[fieldProcessID], wall: getSample(fieldWall), uptime: getSample(fieldUptime)}
 	if fields[fieldAgreed] != 0 {
-		report.agreed, report.isAfterSuspension = new(getSample(fieldAgreed)), fields[fieldIsAfterSuspension] != 0
-		report.isConfirmed, report.lead = fields[fieldIsConfirmed] != 0, time.Duration(fields[fieldLead])
+		report.agreed, report.lead = new(getSample(fieldAgreed)), time.Duration(fields[fieldLead])
+		report.isConfirmed, report.confirmationTime = fields[fieldConfirmationTime] != 0, time.Duration(fields[fieldConfirmationTime])
 	}
 	return report
 }

@@ -14,16 +14,20 @@ const maxRateErrorDivisor = 10
 // clockReport holds the clocks of one process in one round.
 type clockReport struct {
 	node ids.NodeID
+	// isOnlySelectedClock means that the round has selected no other process of the node's site.
+	isOnlySelectedClock bool
 	// processID is random, and 0 if the process has sent no uptime.
 	processID uint64
 	// uptime is measured by the steady clocks, which cannot be set.
 	wall, uptime sample
 	// agreed is nil if the process has no agreed time.
 	agreed *sample
-	// isAfterSuspension means that agreed includes a suspension which the process's wall clock has missed.
+	// isAfterSuspension means that agreed includes a suspension which the process's wall clock has missed. Only release 0.3 reads it.
 	isAfterSuspension bool
 	// isConfirmed means that agreed continues a time which the wall clocks of two locations have shown.
 	isConfirmed bool
+	// confirmationTime is the agreed time of that round.
+	confirmationTime time.Duration
 	// lead is by how much the true time may be after agreed, by evidence that a restarted neighbor would lack.
 	lead time.Duration
 }
@@ -34,7 +38,7 @@ type baseline struct {
 	time time.Duration
 }
 
-// suspensionDetector finds the time that stopped clocks have missed. A steady clock can stop, but does not jump
+// suspensionDetector finds the time that stopped clocks have missed since a confirmed time. A steady clock can stop, but does not jump
 // forward. So if two of them disagree on the time between two rounds, the longer result is a lower bound.
 type suspensionDetector struct {
 	baselines map[ids.NodeID]baseline
@@ -75,7 +79,7 @@ func (d *suspensionDetector) measureBounds(reports []clockReport) map[ids.NodeID
 	return bounds
 }
 
-// correctTime takes the reports of a round, with this process's first, the result of chooseTime, and the previous agreed time
+// correctTime takes the reports of a round, with this process's first, the result of decideTime, and the previous agreed time
 // advanced to this round. Two processes can raise the agreed time. disputedLead is by how much a single one would raise it further.
 // Against a majority of one site and the witness, two processes of the other site only dispute the time: either that majority
 // was suspended, or all clocks of the other site have jumped forward.
@@ -84,16 +88,18 @@ func (d *suspensionDetector) correctTime(reports []clockReport, chosen, previous
 	for node, lead := range d.leads {
 		bounds[node] = max(bounds[node], previous+lead)
 	}
+	isConfirmedAcrossSites := isConfirmedBy(reports, chosen)
 	for _, report := range reports[1:] {
-		if report.isAfterSuspension {
+		// A restarted process has no baseline, but continues the confirmed time of its site. Both times may have drifted.
+		if !isConfirmedAcrossSites && report.isConfirmed && report.agreed.earliest-2*getMaxDrift(report.agreed.latest, report.confirmationTime) > chosen+outvotingMargin {
 			bounds[report.node] = max(bounds[report.node], report.agreed.earliest)
 		}
 	}
-	majoritySites := findMajoritySites(reports, chosen)
-	isConfirmedAcrossSites := len(majoritySites) > 1
 	if isConfirmedAcrossSites {
 		maps.DeleteFunc(bounds, func(node ids.NodeID, bound time.Duration) bool {
-			return bound > chosen+tolerance && (node == ids.Witness || majoritySites[node.GetSite()])
+			return bound > chosen+tolerance && (node == ids.Witness || slices.ContainsFunc(reports, func(report clockReport) bool {
+				return report.node.GetSite() == node.GetSite() && report.wall.agreesWith(chosen)
+			}))
 		})
 	}
 	agreed = chosen
@@ -116,7 +122,7 @@ func (d *suspensionDetector) correctTime(reports []clockReport, chosen, previous
 	if isContradicted && !hasTwoLeads {
 		disputedLead = 0
 	}
-	if d.baselines == nil || agreed < previous-tolerance {
+	if d.baselines == nil || (agreed-previous).Abs() > tolerance {
 		d.baselines = map[ids.NodeID]baseline{}
 	}
 	for _, report := range reports {
@@ -130,17 +136,9 @@ func (d *suspensionDetector) recordBaseline(report clockReport, agreed time.Dura
 	d.baselines[report.node] = baseline{report, agreed + d.leads[report.node]}
 }
 
-// findMajoritySites returns the sites, including the witness's, of the wall clocks that agree with value, or nil unless most do.
-func findMajoritySites(reports []clockReport, value time.Duration) map[ids.Site]bool {
-	sites, agreeingCount := map[ids.Site]bool{}, 0
-	for _, report := range reports {
-		if report.wall.agreesWith(value) {
-			sites[report.node.GetSite()] = true
-			agreeingCount++
-		}
-	}
-	if agreeingCount <= len(reports)/2 {
-		return nil
-	}
-	return sites
+// wasWallSetAhead reports whether the wall clock of report showed the agreed time at its baseline, and has since been set forward.
+func (d *suspensionDetector) wasWallSetAhead(report clockReport) bool {
+	base := d.baselines[report.node]
+	return report.processID != 0 && report.processID == base.processID && base.wall.agreesWith(base.time) &&
+		(report.wall.latest-report.uptime.latest)-(base.wall.latest-base.uptime.latest) > outvotingMargin
 }

@@ -48,8 +48,7 @@ func (f *detectorFixture) requireRounds(names string, expectedOffset, expectedDi
 		}
 		reports[0].agreed = new(newExactSample(f.now + f.agreedOffset))
 		reports[0].isConfirmed = true
-		chosen, _, _ := decideTime(reports)
-		agreed, disputedLead := f.detector.correctTime(reports, chosen, f.now+f.agreedOffset)
+		agreed, disputedLead := f.detector.correctTime(reports, decideTime(reports).agreed, f.now+f.agreedOffset)
 		f.agreedOffset = agreed - f.now
 		require.Equal(f.t, expectedOffset, f.agreedOffset)
 		require.Equal(f.t, expectedDisputedLead, disputedLead)

@@ -1,6 +1,8 @@
 package clustertime
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -8,15 +10,29 @@ import (
 )
 
 // The clocks of a site share a time server, so only two of the three locations, the sites and the witness, can confirm a time.
+// That server also sets the rate of the steady clocks, so a confirmed time loses precision with its age.
+
+const (
+	// outvotingMargin exceeds tolerance, because a confirmed time can itself be wrong by that much.
+	outvotingMargin = 2 * tolerance
+	// minConfirmationGap separates a newer confirmation from that of a concurrent round.
+	minConfirmationGap = 2 * roundInterval
+)
 
 // dispute bounds the true time by [agreed-lag, agreed+lead]. A deadline in that range is undecided.
 type dispute struct{ lag, lead time.Duration }
 
-// locationClocks holds one slice of clocks for each location that has answered.
-type locationClocks map[ids.Site][]sample
+func (d dispute) mergeDispute(other dispute) dispute {
+	return dispute{max(d.lag, other.lag), max(d.lead, other.lead)}
+}
 
-func groupByLocation(reports []clockReport, getClock func(clockReport) sample) locationClocks {
-	locations := locationClocks{}
+// getMaxDrift returns the greatest error that slewed steady clocks can have added to agreed since confirmationTime.
+func getMaxDrift(agreed, confirmationTime time.Duration) time.Duration {
+	return max(agreed-confirmationTime, 0) / maxRateErrorDivisor
+}
+
+func groupByLocation(reports []clockReport, getClock func(clockReport) sample) map[ids.Site][]sample {
+	locations := map[ids.Site][]sample{}
 	for _, report := range reports {
 		locations[report.node.GetSite()] = append(locations[report.node.GetSite()], getClock(report))
 	}
@@ -25,36 +41,47 @@ func groupByLocation(reports []clockReport, getClock func(clockReport) sample) l
 
 func (r clockReport) getWall() sample { return r.wall }
 
-// getVote returns the process's confirmed time, which has outvoted its wall clock if the two differ.
+func (r clockReport) isOfWitness() bool { return r.node == ids.Witness }
+
+// isWallRefuted reports whether the process's wall clock is further from its confirmed time than any drift explains.
+func (r clockReport) isWallRefuted() bool {
+	return r.isConfirmed && (r.wall.latest-r.agreed.latest).Abs() > getMaxDrift(r.agreed.latest, r.confirmationTime)+outvotingMargin
+}
+
 func (r clockReport) getVote() sample {
-	if r.isConfirmed {
+	if r.isWallRefuted() {
 		return *r.agreed
 	}
 	return r.wall
 }
 
-// countSupporters returns the number of locations of which at least half of the clocks agree with value.
-func (l locationClocks) countSupporters(value time.Duration) (count int) {
-	for _, clocks := range l {
-		if 2*countAgreeing(clocks, value) >= len(clocks) {
-			count++
+// findLocations returns the locations in which a majority of the selected clocks, including the silent ones, satisfies isMatch.
+func findLocations(reports []clockReport, isMatch func(clockReport) bool) (locations []ids.Site) {
+	matchCounts := map[ids.Site]int{}
+	for _, report := range reports {
+		if location := report.node.GetSite(); isMatch(report) {
+			if matchCounts[location]++; report.isOfWitness() || report.isOnlySelectedClock || matchCounts[location] == clocksPerSite/2+1 {
+				locations = append(locations, location)
+			}
 		}
 	}
-	return count
+	return locations
 }
 
-func (r clockReport) isOfWitness() bool { return r.node == ids.Witness }
+func findSupporters(reports []clockReport, value time.Duration) []ids.Site {
+	return findLocations(reports, func(report clockReport) bool { return report.wall.agreesWith(value) })
+}
 
-func areBothSitesAgreeing(reports []clockReport, value time.Duration) bool {
-	return groupByLocation(slices.DeleteFunc(slices.Clone(reports), clockReport.isOfWitness), clockReport.getWall).countSupporters(value) > 1
+func isConfirmedBy(reports []clockReport, value time.Duration) bool {
+	return len(findSupporters(reports, value)) > 1
 }
 
 // findConfirmedTime returns the time that the wall clocks of two locations show, or false if there is none.
 func findConfirmedTime(reports []clockReport) (time.Duration, bool) {
-	locations, clocks := groupByLocation(reports, clockReport.getWall), newRound(reports).clocks
+	clocks := newRound(reports).clocks
 	var agreeing []sample
 	for _, candidate := range clocks {
-		if locations.countSupporters(candidate.earliest) > 1 && countAgreeing(clocks, candidate.earliest) > len(agreeing) {
+		if countAgreeing(clocks, candidate.earliest) > len(agreeing) && isConfirmedBy(reports, candidate.earliest) {
 			agreeing = slices.DeleteFunc(slices.Clone(clocks), func(s sample) bool { return !s.agreesWith(candidate.earliest) })
 		}
 	}
@@ -64,27 +91,69 @@ func findConfirmedTime(reports []clockReport) (time.Duration, bool) {
 	return findPreciseMedian(agreeing), true
 }
 
-// decideTime returns the time at the start of a round, or false if a single clock could decide it. Once two locations have
-// confirmed a time, the steady clocks carry it forward, also to restarted nodes, until two locations confirm another.
-func decideTime(reports []clockReport) (agreed time.Duration, isConfirmed, isDecided bool) {
-	if agreed, isConfirmed = findConfirmedTime(reports); isConfirmed {
-		return agreed, true, true
+// findCarriedTime returns the report whose confirmed time this process continues, or nil if no process has one.
+// It keeps its own unless another has a newer confirmation, because each adoption loses the latency of a reply.
+func findCarriedTime(reports []clockReport) (carried *clockReport) {
+	own := &reports[0]
+	// A suspended process also reports a confirmed time, so a restarted one prefers that which its wall clock shows.
+	getRank := func(report *clockReport) int {
+		switch {
+		case report.node.GetSite() != own.node.GetSite():
+			return 0
+		case report.agreed.agreesWith(own.wall.latest):
+			return 2
+		}
+		return 1
 	}
-	var confirmed []sample
-	for _, report := range reports {
-		if report.isConfirmed {
-			confirmed = append(confirmed, *report.agreed)
+	for index := range reports {
+		switch report := &reports[index]; {
+		case !report.isConfirmed:
+		case carried == nil:
+			carried = report
+		case !own.isConfirmed:
+			if cmp.Or(cmp.Compare(getRank(report), getRank(carried)), cmp.Compare(report.agreed.earliest, carried.agreed.earliest)) > 0 {
+				carried = report
+			}
+		case report.confirmationTime > carried.confirmationTime+minConfirmationGap &&
+			report.agreed.latest >= own.agreed.latest-getMaxDrift(own.agreed.latest, own.confirmationTime)-tolerance:
+			carried = report
 		}
 	}
-	if confirmed != nil {
-		// Each adoption of another process's time would lose the latency of its reply.
-		if agreed, _ = (&round{clocks: confirmed, estimates: confirmed}).chooseTime(); reports[0].isConfirmed && reports[0].agreed.agreesWith(agreed) {
-			agreed = reports[0].agreed.earliest
-		}
-		return agreed, true, true
+	return carried
+}
+
+// decideTime returns the time at the start of a round, or nil if a single clock could decide it. Once two locations have
+// confirmed a time, the steady clocks carry it forward, also to restarted nodes of the same site, until two locations confirm another.
+func decideTime(reports []clockReport) *estimate {
+	if agreed, isConfirmed := findConfirmedTime(reports); isConfirmed {
+		return &estimate{agreed: agreed, isConfirmed: true, confirmationTime: agreed}
 	}
-	agreed, isDecided = newRound(reports).chooseTime()
-	return agreed, false, isDecided
+	if carried := findCarriedTime(reports); carried != nil {
+		// A site that has restarted as a whole cannot tell its own wrong wall clocks from a suspension of the other site.
+		site := reports[0].node.GetSite()
+		isConfirmed := reports[0].isConfirmed || carried.node.GetSite() == site || slices.Contains(findSupporters(reports, carried.agreed.earliest), site)
+		return &estimate{agreed: carried.agreed.earliest, isConfirmed: isConfirmed, confirmationTime: carried.confirmationTime}
+	}
+	if agreed, isDecided := newRound(reports).chooseTime(); isDecided {
+		return &estimate{agreed: agreed}
+	}
+	return nil
+}
+
+// outvotedLocations holds the locations whose wall clocks are known to be wrong. They dispute no time until they show it.
+type outvotedLocations map[ids.Site]bool
+
+// judgeLocations takes the reports of a round and its result, which must be confirmed.
+func (o outvotedLocations) judgeLocations(reports []clockReport, agreed time.Duration) {
+	supporters := findSupporters(reports, agreed)
+	for _, location := range findLocations(reports, func(report clockReport) bool {
+		return report.isWallRefuted() || len(supporters) > 1 && max(report.wall.earliest-agreed, agreed-report.wall.latest) > outvotingMargin
+	}) {
+		o[location] = true
+	}
+	for _, location := range supporters {
+		delete(o, location)
+	}
 }
 
 // findNeighborLead returns the greatest lead that another node of this site reports. Only a confirmed time can dispute a confirmed one.
@@ -99,26 +168,42 @@ func (e *estimate) findNeighborLead(reports []clockReport) (found time.Duration)
 	return found
 }
 
-// findDispute takes the reports of a round, without that of an outvoted witness, and the dispute of the previous round.
-func (e *estimate) findDispute(reports []clockReport, previous dispute) (found dispute) {
-	walls := groupByLocation(reports, clockReport.getWall)
-	supporterCount := walls.countSupporters(e.agreed)
-	switch {
-	case supporterCount > 1:
-		return dispute{}
-	case len(walls) == 1 && e.isConfirmed:
-		found.lag = previous.lag
-	case len(walls) == 1:
-		return dispute{lag: e.agreed, lead: previous.lead}
+func (e *estimate) measureDispute(clocks []sample) (found dispute) {
+	median := findMedian(clocks)
+	if lag := e.agreed - median.latest; lag > tolerance {
+		found.lag = lag
 	}
-	for location, votes := range groupByLocation(reports, clockReport.getVote) {
-		if lag := e.agreed - findMedian(votes).latest; lag > tolerance {
-			found.lag = max(found.lag, lag)
-		}
-		// Without a supporter, the wall clocks may have been set after a suspension that no steady clock has measured.
-		if lead := findMedian(walls[location]).earliest - e.agreed; lead > tolerance && (!e.isConfirmed || supporterCount == 0) {
-			found.lead = max(found.lead, lead)
-		}
+	if lead := median.earliest - e.agreed; lead > tolerance {
+		found.lead = lead
 	}
 	return found
+}
+
+// setDisputes takes the reports of a round and the previous locationDisputes. Unless two locations show the agreed time,
+// each one that is not outvoted disputes it by its last vote, also while it is silent.
+func (e *estimate) setDisputes(reports []clockReport, outvoted outvotedLocations, previous map[ids.Site]dispute) {
+	e.dispute.lead = e.findNeighborLead(reports)
+	if isConfirmedBy(reports, e.agreed) {
+		return
+	}
+	e.locationDisputes = map[ids.Site]dispute{}
+	maps.Copy(e.locationDisputes, previous)
+	votes := groupByLocation(reports, clockReport.getVote)
+	for location, clocks := range votes {
+		if e.locationDisputes[location] = e.measureDispute(clocks); outvoted[location] {
+			delete(e.locationDisputes, location)
+		}
+	}
+	for _, found := range e.locationDisputes {
+		e.dispute = e.dispute.mergeDispute(found)
+	}
+	if !e.isConfirmed && len(votes) == 1 {
+		e.dispute.lag = e.agreed
+	}
+	// If no wall clock shows the time, they may have been set after a suspension that no steady clock has measured.
+	if countAgreeing(newRound(reports).clocks, e.agreed) == 0 {
+		for _, clocks := range groupByLocation(reports, clockReport.getWall) {
+			e.dispute.lead = max(e.dispute.lead, e.measureDispute(clocks).lead)
+		}
+	}
 }

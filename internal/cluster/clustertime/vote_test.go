@@ -120,7 +120,7 @@ func TestOnlyAWitnessThatWasNotOutvotedDisputesTheTime(t *testing.T) {
 	f.setWallClocks("witness", -day)
 	f.requireRounds("a1 a2 a3 witness", -day, 0, 0)
 	f.requireRounds("a1 a2 a3", -day, 0, 0)
-	f.requireRounds("a1 b1 witness", 0, 0, 0)
+	f.requireRounds("a1 a2 b1 b2 witness", 0, 0, 0)
 	f.requireRounds("a1 witness", 0, 0, 0)
 }
 
