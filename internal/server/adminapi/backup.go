@@ -117,8 +117,16 @@ func (s *BackupServer) recordCompletion(writer http.ResponseWriter, request *htt
 	if err := readJSON(writer, request, &completion); err != nil {
 		return err
 	}
-	if completion.StartTime.Unix() <= 0 || completion.StartTime.After(s.DescribeCluster().Time.Add(maxClockOffset)) {
+	cluster := s.DescribeCluster()
+	if completion.StartTime.Unix() <= 0 || completion.StartTime.After(cluster.Time.Add(maxClockOffset)) {
 		return problem.Errorf(problem.InvalidRequest, "start_time is %s; expected a time in the past", completion.StartTime.Format(time.RFC3339))
+	}
+	// The recorded time never decreases, so it must not be ahead of any location.
+	if cluster.EarliestTime.Unix() < int64(maxClockOffset.Seconds()) {
+		return problem.Unavailablef(problem.ReasonTimeout, "neither the other site nor the witness has confirmed this site's time").WithNotApplied()
+	}
+	if completion.StartTime.After(cluster.EarliestTime) {
+		completion.StartTime = cluster.EarliestTime
 	}
 	if err := s.RecordBackupTime(request.Context(), completion.StartTime); err != nil {
 		return err

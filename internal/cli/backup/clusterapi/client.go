@@ -30,8 +30,8 @@ const (
 	minNodePenalty, maxNodePenalty = time.Second, time.Minute
 	// nodePenaltyFactor bounds the share of time that is spent on a node that does not answer.
 	nodePenaltyFactor = 6
-	// commandLifetime is generous, because every request can be repeated at any time.
-	commandLifetime        = time.Hour
+	// commandDeadline never passes by any node's wall clock, because every request can be repeated at any time.
+	commandDeadline        = "9999-12-31T23:59:59Z"
 	maxProblemSize         = 64 << 10
 	maxIdleConnectionCount = 256
 	socketBufferSize       = 64 << 10
@@ -201,7 +201,7 @@ func (c *Client) sendToNode(ctx context.Context, baseURL string, r request) (_ i
 		outgoing.Header.Set(backupapi.UndecidedPurgeHeader, "true")
 	}
 	if r.body != nil {
-		outgoing.Header.Set(commanddeadline.HeaderName, time.Now().Add(commandLifetime).UTC().Format(time.RFC3339))
+		outgoing.Header.Set(commanddeadline.HeaderName, commandDeadline)
 		if outgoing.Method, outgoing.ContentLength = http.MethodPut, r.body.Size(); r.body.Size() > 0 {
 			outgoing.Body = watchedBody{io.NopCloser(io.NewSectionReader(r.body, 0, r.body.Size())), ctx, func() {}}
 		}
