@@ -46,11 +46,12 @@ func (p *simulatedProcess) startProcess() {
 
 // simulation runs the rounds of seven processes, whose replies arrive in random order.
 type simulation struct {
-	t         *testing.T
-	random    *rand.Rand
-	now       time.Duration
-	processes []*simulatedProcess
-	events    []string
+	t                 *testing.T
+	random            *rand.Rand
+	now               time.Duration
+	processes         []*simulatedProcess
+	events            []string
+	hasDelayedReplies bool
 }
 
 func runSimulations(t *testing.T, run func(*simulation)) {
@@ -102,7 +103,7 @@ func (s *simulation) injectProcessFault() {
 	case 2:
 		s.applyEvent("resume", targets, func(p *simulatedProcess) { p.isPaused = false })
 	default:
-		s.applyEvent("start", targets, (*simulatedProcess).startProcess)
+		s.startProcesses(targets...)
 	}
 }
 
@@ -138,6 +139,11 @@ func (s *simulation) runRounds(roundCount int, check func(*simulatedProcess)) {
 
 func (s *simulation) runRound(p *simulatedProcess) {
 	started := &startedRound{start: p.reading, doubtCount: p.clock.doubtCount.Load(), replies: make(chan *clockReport, len(s.processes))}
+	// A pause of this process delays the replies that are in flight.
+	var replyDelay time.Duration
+	if s.hasDelayedReplies && s.random.IntN(50) == 0 {
+		replyDelay = 10 * time.Second
+	}
 	for _, index := range s.random.Perm(len(s.processes)) {
 		if source := s.processes[index]; source != p {
 			var reply []byte
@@ -145,7 +151,7 @@ func (s *simulation) runRound(p *simulatedProcess) {
 				reply = source.clock.getOwnReport(source.clock.latest.Load(), source.reading).encodeReply()
 			}
 			started.sources = append(started.sources, source.node)
-			started.replies <- decodeReply(source.node, reply, 0)
+			started.replies <- decodeReply(source.node, reply, replyDelay)
 		}
 	}
 	p.clock.finishRound(started)
@@ -236,9 +242,11 @@ func TestRandomClockFaultsOfOneLocationAndOneNodeEndNoDeadline(t *testing.T) {
 		wrongLocation, wrongNode := s.getLocation(s.random.IntN(3)), s.processes[s.random.IntN(2*clocksPerSite):][:1]
 		wrongClocks := [][]*simulatedProcess{wrongLocation, wrongNode, slices.Concat(wrongLocation, wrongNode)}
 		s.injectClockFault(wrongClocks[2])
-		s.applyEvent("start", s.processes, (*simulatedProcess).startProcess)
+		s.startProcesses(s.processes...)
+		s.runRounds(1, s.requireTrueTimeInBounds)
+		s.hasDelayedReplies = true
 		for range 10 {
-			s.applyEvent("start", s.pickProcess(), (*simulatedProcess).startProcess)
+			s.startProcesses(s.pickProcess()...)
 			silent := s.pickProcess()
 			s.applyEvent("pause", silent, func(p *simulatedProcess) { p.isPaused = true })
 			s.injectClockFault(wrongClocks[s.random.IntN(len(wrongClocks))])
@@ -251,7 +259,7 @@ func TestRandomClockFaultsOfOneLocationAndOneNodeEndNoDeadline(t *testing.T) {
 // The other processes fail at random during the suspension. At least one of them runs after it.
 func TestRandomSuspensionOfOneSiteHidesNoDeadline(t *testing.T) {
 	runSimulations(t, func(s *simulation) {
-		s.applyEvent("start", s.processes, (*simulatedProcess).startProcess)
+		s.startProcesses(s.processes...)
 		s.runRounds(2, s.requireUndisputedTime)
 		site := s.getLocation(s.random.IntN(2))
 		s.applyEvent("suspend", site, func(p *simulatedProcess) { p.isSuspended = true })

@@ -43,9 +43,10 @@ func (r *clockReport) encodeReply() (reply []byte) {
 	return reply
 }
 
-// decodeReply takes a reply of node that has arrived elapsed after the start of the round. It returns nil for the empty one of a failed call.
+// decodeReply takes a reply of node that has arrived elapsed after the start of the round. It returns nil for the empty one of a failed call,
+// and for one that a pause of this process has delayed, which would agree with any clock that is wrong by less than elapsed.
 func decodeReply(node ids.NodeID, reply []byte, elapsed time.Duration) *clockReport {
-	if len(reply) < fieldSize {
+	if len(reply) < fieldSize || elapsed > tolerance {
 		return nil
 	}
 	var fields [fieldCount]uint64

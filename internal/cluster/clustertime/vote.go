@@ -180,7 +180,7 @@ func (e *estimate) measureDispute(clocks []sample) (found dispute) {
 }
 
 // setDisputes takes the reports of a round and the previous locationDisputes. Unless two locations show the agreed time,
-// each one that is not outvoted disputes it by its last vote, also while it is silent.
+// each one that is not outvoted disputes it by its vote. That dispute lasts until a majority of its clocks votes again.
 func (e *estimate) setDisputes(reports []clockReport, outvoted outvotedLocations, previous map[ids.Site]dispute) {
 	e.dispute.lead = e.findNeighborLead(reports)
 	if isConfirmedBy(reports, e.agreed) {
@@ -188,9 +188,12 @@ func (e *estimate) setDisputes(reports []clockReport, outvoted outvotedLocations
 	}
 	e.locationDisputes = map[ids.Site]dispute{}
 	maps.Copy(e.locationDisputes, previous)
+	for _, location := range findLocations(reports, func(clockReport) bool { return true }) {
+		delete(e.locationDisputes, location)
+	}
 	votes := groupByLocation(reports, clockReport.getVote)
 	for location, clocks := range votes {
-		if e.locationDisputes[location] = e.measureDispute(clocks); outvoted[location] {
+		if e.locationDisputes[location] = e.measureDispute(clocks).mergeDispute(e.locationDisputes[location]); outvoted[location] {
 			delete(e.locationDisputes, location)
 		}
 	}

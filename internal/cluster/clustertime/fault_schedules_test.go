@@ -1,0 +1,73 @@
+package clustertime
+
+import (
+	"testing"
+	"time"
+)
+
+func (s *simulation) startProcesses(processes ...*simulatedProcess) {
+	s.applyEvent("start", processes, (*simulatedProcess).startProcess)
+}
+
+func (s *simulation) setPaused(isPaused bool, processes ...*simulatedProcess) {
+	for _, p := range processes {
+		p.isPaused = isPaused
+	}
+}
+
+func TestColdStartWithAWrongSiteMeasuresNoSuspension(t *testing.T) {
+	runSimulations(t, func(s *simulation) {
+		siteA, siteB, witness := s.getLocation(0), s.getLocation(1), s.getLocation(2)
+		s.applyEvent("step", siteA, func(p *simulatedProcess) { p.reading.Wall += day })
+		s.startProcesses(siteB...)
+		s.runRounds(2, nil)
+		s.startProcesses(siteA...)
+		for _, isPaused := range []bool{false, true, false, true} {
+			s.setPaused(isPaused, siteB[2])
+			s.runRounds(2, s.requireTrueTimeInBounds)
+		}
+		s.startProcesses(witness...)
+		s.runRounds(2, s.requireUndisputedTime)
+		s.setPaused(true, witness...)
+		s.runRounds(2, s.requireUndisputedTime)
+	})
+}
+
+func TestOneClockOfTheOtherSiteConfirmsNoTime(t *testing.T) {
+	runSimulations(t, func(s *simulation) {
+		s.startProcesses(s.processes...)
+		s.runRounds(2, s.requireUndisputedTime)
+		s.applyEvent("step", s.processes[:clocksPerSite+1], func(p *simulatedProcess) { p.reading.Wall += day })
+		s.runRounds(5, s.requireUndisputedTime)
+	})
+}
+
+func TestSlewedSiteDisputesDeadlinesAndTokensWithoutTheWitness(t *testing.T) {
+	for _, slew := range []time.Duration{maxSlewPerRound, -maxSlewPerRound} {
+		runSimulations(t, func(s *simulation) {
+			s.startProcesses(s.processes[:2*clocksPerSite-1]...)
+			s.runRounds(2, s.requireUndisputedTime)
+			s.applyEvent("slew", s.getLocation(0), func(p *simulatedProcess) { p.slewPerRound = slew })
+			s.runRounds(70, func(p *simulatedProcess) {
+				s.requireTrueTimeInBounds(p)
+				hasPassed, isDisputed := p.clock.JudgeDeadline(s.getTrueTime(-maxTimeError))
+				s.requireCondition(p, hasPassed || isDisputed, "an expired token is accepted")
+			})
+		})
+	}
+}
+
+func TestResumedSiteTakesTheTimeOfRestartedPeers(t *testing.T) {
+	runSimulations(t, func(s *simulation) {
+		s.startProcesses(s.processes[:2*clocksPerSite]...)
+		s.runRounds(2, s.requireUndisputedTime)
+		s.applyEvent("suspend", s.getLocation(0), func(p *simulatedProcess) { p.isSuspended = true })
+		for _, p := range s.getLocation(1) {
+			s.startProcesses(p)
+			s.runRounds(10, s.requireUndisputedTime)
+		}
+		s.applyEvent("end suspension", s.getLocation(0), func(p *simulatedProcess) { p.isSuspended = false })
+		s.runRounds(1, s.requireTrueTimeInBounds)
+		s.runRounds(5, s.requireUndisputedTime)
+	})
+}
