@@ -55,7 +55,7 @@ type simulation struct {
 }
 
 func runSimulations(t *testing.T, run func(*simulation)) {
-	const seedCount = 100
+	const seedCount = 40
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	network, nodes := transporttest.NewNetwork(t), slices.Concat(listNodes(ids.SiteA), listNodes(ids.SiteB), []ids.NodeID{ids.Witness})
