@@ -67,6 +67,7 @@ func (f *voteFixture) requireRounds(names string, expectedEarliest, expectedAgre
 				started.replies <- nil
 			}
 			c.finishRound(started)
+			c.lateReaders.Wait()
 			agreed, isCertain := c.ReadTime()
 			lag, lead := c.GetDispute()
 			offset := time.Duration(agreed.UnixNano()) - f.now
