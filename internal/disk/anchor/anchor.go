@@ -53,6 +53,8 @@ type File struct {
 	stop       context.CancelFunc
 	syncer     sync.WaitGroup
 	hasFailed  atomic.Bool
+	// onSyncFailure may be nil, and may write to the file.
+	onSyncFailure atomic.Pointer[func()]
 }
 
 // Open is OpenOn for the operating system.
@@ -79,7 +81,7 @@ func OpenOn(fileSystem vfs.FS, identify Identifier, path, owner string) *File {
 func (f *File) Close() {
 	f.stop()
 	f.syncer.Wait()
-	f.recordError(f.file.Sync())
+	f.syncFile()
 	f.recordError(f.file.Close())
 }
 
@@ -119,8 +121,17 @@ func (f *File) runSyncer(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-f.wakeSyncer:
-			f.recordError(f.file.Sync())
+			f.syncFile()
 		}
+	}
+}
+
+func (f *File) syncFile() {
+	err := f.file.Sync()
+	f.recordError(err)
+	if handler := f.onSyncFailure.Load(); err != nil && handler != nil {
+		(*handler)()
+		f.recordError(f.file.Sync())
 	}
 }
 

@@ -47,9 +47,10 @@ func NewStampedFile(file *File, stampIndex int, isStampExpected, isNeverRestored
 	needsNoStamp := (isNeverRestored || !isStampExpected && stamp == Record{}) && stamp != failedStamp && file.ReadRecord(0) != Record{}
 	isStampCurrent := f.bootHash != 0 && stamp[0] == f.bootHash && time.Duration(identity.ChangeTime.UnixNano()-int64(stamp[2])).Abs() < maxStampAge
 	isStampValid := isStampCurrent && stamp[1] == f.inode
+	file.onSyncFailure.Store(new(f.invalidate))
 	if f.mayBeRestored = !isStampValid && !needsNoStamp; !f.mayBeRestored {
 		f.StartStamping()
-	} else {
+	} else if stamp != failedStamp {
 		f.WriteRecord(stampIndex, invalidStamp)
 	}
 	return f
@@ -76,13 +77,22 @@ func (f *StampedFile) WriteRecord(index int, record Record) {
 	defer f.mutex.Unlock()
 	f.renewStampLocked(stampInterval)
 	f.file.WriteRecord(index, record)
-	if f.renewStalledStampLocked(); f.file.hasFailed.Load() && !f.isInvalidated {
+	if f.renewStalledStampLocked(); f.file.hasFailed.Load() {
 		f.invalidateLocked()
 	}
 }
 
+func (f *StampedFile) invalidate() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.invalidateLocked()
+}
+
 // invalidateLocked keeps the file if it can, because its records may still show that a disk is old or lost.
 func (f *StampedFile) invalidateLocked() {
+	if f.isInvalidated {
+		return
+	}
 	f.isInvalidated = true
 	if f.file.writeSlot(f.stampIndex, failedStamp) == nil {
 		return

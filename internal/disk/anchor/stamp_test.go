@@ -6,9 +6,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/test/knownbug"
@@ -102,4 +106,40 @@ func TestTrustedAnchorNeedsItsFirstRecordButNoStamp(t *testing.T) {
 	require.True(t, NewStampedFile(file, 1, true, true).MayBeRestored(), "new file")
 	file.WriteRecord(0, Record{1, 2, 3})
 	require.False(t, NewStampedFile(file, 1, true, true).MayBeRestored())
+}
+
+func TestFailedAnchorIsNotTrustedUntilItIsChecked(t *testing.T) {
+	for name, isFailing := range map[string]func(errorfs.Op) bool{
+		"write": func(operation errorfs.Op) bool {
+			return operation.Kind == errorfs.OpFileWriteAt && operation.Offset == 0
+		},
+		"sync": func(operation errorfs.Op) bool { return operation.Kind == errorfs.OpFileSync },
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "anchor")
+			runProcess(path, true)
+			var isFaultActive atomic.Bool
+			file := OpenOn(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFaultActive.Load() && isFailing(operation) {
+					return syscall.EIO
+				}
+				return nil
+			})), ReadSystemIdentity, path, "owner")
+			stamped := NewStampedFile(file, 1, true, true)
+			isFaultActive.Store(name == "write")
+			stamped.WriteRecord(0, Record{4, 5, 6})
+			isFaultActive.Store(true)
+			file.Close()
+
+			for startCount := range 4 {
+				file = Open(path, "owner")
+				stamped = NewStampedFile(file, 1, true, true)
+				if startCount == 2 {
+					stamped.StartStamping()
+				}
+				file.Close()
+				require.Equal(t, startCount <= 2, stamped.MayBeRestored(), "start %d", startCount)
+			}
+		})
+	}
 }

@@ -290,6 +290,12 @@ func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.S
 	if changes.HasNewLoss {
 		// The envelope is served without these steps already, and would answer 503 with one that lacks a file.
 		servableCount, err := p.countServableSteps(ctx, key, chain.Branch[:validCount], int(live.StoredVersion))
+		if err == nil && servableCount < validCount {
+			var isArchived bool
+			if isArchived, err = p.isServableFromArchive(ctx, key, chain.Branch[servableCount:validCount]); isArchived {
+				servableCount = validCount
+			}
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -325,6 +331,21 @@ func (p *pass) countServableSteps(ctx context.Context, key ids.EnvelopeKey, step
 		}
 	}
 	return len(steps), nil
+}
+
+// isServableFromArchive reports whether this site has a bundle that ends with steps, and a site has their files outside that bundle.
+// The drain adopts a bundle only for a terminal envelope, so the bundle serves no shorter chain.
+func (p *pass) isServableFromArchive(ctx context.Context, key ids.EnvelopeKey, steps shard.Branch) (bool, error) {
+	var files []ids.FileInfo
+	for _, stored := range steps {
+		files = append(files, stored.Step.Request.GetFileInfos(key.GetTenant())...)
+	}
+	bundled, err := p.live.SelectBundledFiles(ctx, p.shard, key, ids.Hash(steps[len(steps)-1].Step.Hash), files)
+	if len(bundled) == 0 {
+		return false, err
+	}
+	isAbsent, err := p.live.isAnyFileAbsent(ctx, slices.DeleteFunc(files, func(file ids.FileInfo) bool { return slices.Contains(bundled, file) }))
+	return !isAbsent && err == nil, err
 }
 
 // listRequiredFiles returns the files without which the chain's step at index is not restored.
