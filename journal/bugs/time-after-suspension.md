@@ -102,7 +102,8 @@ While site b had no route to the witness, a suspension of site a backdated 12 of
 
 **Fix.** No leader relies on a takeover: it appends a step only after an outside round. A forwarded request carries the agreed time of its sender, and needs no round unless that time is over 1 s ahead or the envelope has `expires_at`. Both of the finder's scripts pass.
 
-**Tests.** `TestStepWaitsForAnOutsideRoundUnlessThePeerHasSentTheTime` and `TestSiteThatIsSuspendedAsTheWitnessFailsBackdatesNoStep` fail without the fix.
+**Tests.** `TestStepWaitsForAnOutsideRoundUnlessThePeerHasSentTheTime` has the rule; the test that it replaces required the old code to append at once.
+`TestSiteThatIsSuspendedAsTheWitnessFailsBackdatesNoStep` is no longer allowed to fail, but it depends on timing, and also passed 11 of 11 runs without the fix.
 
 **Cost.** A create, and an action at its envelope's home, take two round trips between the sites instead of one. So promise A11 holds only for an action that arrives at the other site.
 At 200 actions/s and a round trip of 30 ms, on 2 x 3 nodes that shared four cores of a busy machine, the median create took 69 to 72 ms in two runs, against 36 ms in one run before. That of creates, views and signatures together took 66 to 69 ms against 36 ms.
