@@ -16,6 +16,9 @@ In the tester's script the returning site received about 8 MB of fetches and, by
 | The fetches of a node write at most 1 MiB at a time | 1.0 to 1.8 s |
 | Also, the gate takes the files of a detached peer at the backlog's pace | 1.0 to 1.3 s. It delays the `Resync`, and so the returning site's own clients. |
 
+On processes, a node that refused nothing early for 6 s after the return was tried too, since each 429 adds `Retry-After` to a wait. With one core per cluster, the longest waits were 5.0 and 11.5 s, against 7.2 to 14.1 s.
+A variant without any early refusal on the link had 2.6 and 5.7 s. None met the script's 2 s, and the runs vary too much to show a gain, so neither was kept.
+
 The pushes cannot yield, because the only alternative is a `single_site` receipt.
 
 **Test**, allowed to fail. `TestCatchUpDoesNotStarveLiveRequests` caps the returning site's network in virtual time, and allows 0.5 s beyond the usual wait.

@@ -17,7 +17,11 @@ later write of the node waits for the ingestion. So a few snapshots during one s
 Before the fix, on four shared cores at over three times their capacity, both sites answered `no_quorum`, and nodes logged stalled disks 197 times, while only five snapshots were installed.
 
 `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` runs a cluster on one core under 2,000 clients, and is expected to fail. It got `no_quorum` in 3 of 5 runs. A leader that answers too late gives that reason too,
-so the test does not prove an election. No fix was tried: a node cannot tell a leader that is not scheduled from a dead one, and the timeouts already [grow with the stalls](../starvation.md).
+so the test does not prove an election.
+
+The timeouts now [grow with a node's scheduling delay](idle-nodes-never-become-ready.md), which covers a lasting overload but not its first stall. On a core without busy loops the test passed 4 of 4 runs, and so did the earlier build in 3 of 3.
+Beside 1, 8 and 16 busy loops it failed in 0 of 8, 1 of 32 and 3 of 24 runs; the earlier build failed in 1 of 8 with one loop and with eight. Most of the later runs had only the first 4 s of the load.
+In the one log that was read, both sites lost each other and the witness for 1.4 s at the onset, while their own ticks were at most 0.3 s late. So the simulated link had probably stalled, which counts as an outage.
 
 A call that times out at a leader which counts as up now gives `timeout`. The test still got `no_quorum` in 2 of 4 runs, on a core that other work shared. Its log had
 nodes that counted as down for 0.2 to 0.9 s, so the elections are real. Its 2,000 clients form a closed loop within the minimum windows, so [shedding](../minimum-window.md) does not begin.
