@@ -66,8 +66,10 @@ func (p *PeerReplicator) fetchHotCopy(ctx context.Context, file ids.FileInfo, st
 	}
 	file.Size = int64(first.answer)
 	copyFile := func() error {
-		return p.downloader.copyLargeFile(ctx, file, state.observeReads(source), func() transfer.Sink {
-			return p.quorum.openVerifiedSiteWrite(transport.ChannelBulk, file.Key)
+		return p.storeFetchedFile(ctx, file.Key, isAtPeer, func(origin pack.Origin) error {
+			return p.downloader.copyLargeFile(ctx, file, state.observeReads(source), func() transfer.Sink {
+				return p.quorum.openVerifiedCopy(transport.ChannelBulk, file.Key, origin)
+			})
 		})
 	}
 	if !isAtPeer {
@@ -106,7 +108,7 @@ func (p *PeerReplicator) fetchFirstChunk(ctx context.Context, file ids.FileInfo,
 	state.firstChunk = read
 	close(state.located)
 	if read.answer <= pack.ChunkSize {
-		err = p.quorum.writeToSite(ctx, file.Key, read.data)
+		err = p.storeFetchedFile(ctx, file.Key, isAtPeer, func(origin pack.Origin) error { return p.quorum.writeToSite(ctx, file.Key, origin, read.data) })
 	}
 	return read, isAtPeer, err
 }

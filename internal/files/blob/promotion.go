@@ -77,12 +77,14 @@ func (p *PeerReplicator) promoteFile(ctx context.Context, key ids.FileKey, state
 	}
 	state.firstChunk = first
 	close(state.located)
-	if first.answer <= pack.ChunkSize {
-		return p.quorum.writeToSite(ctx, key, first.data)
-	}
-	file := ids.FileInfo{Key: key, Size: int64(first.answer)}
-	return p.downloader.copyLargeFile(ctx, file, state.observeReads(reuseFirstChunk(first, source.readChunk)), func() transfer.Sink {
-		return p.quorum.openVerifiedSiteWrite(transport.ChannelBulk, key)
+	return p.storeFetchedFile(ctx, key, false, func(origin pack.Origin) error {
+		if first.answer <= pack.ChunkSize {
+			return p.quorum.writeToSite(ctx, key, origin, first.data)
+		}
+		file := ids.FileInfo{Key: key, Size: int64(first.answer)}
+		return p.downloader.copyLargeFile(ctx, file, state.observeReads(reuseFirstChunk(first, source.readChunk)), func() transfer.Sink {
+			return p.quorum.openVerifiedCopy(transport.ChannelBulk, key, origin)
+		})
 	})
 }
 
@@ -111,7 +113,7 @@ func (f *BacklogFetcher) promoteFiles(ctx context.Context, files []ids.FileInfo)
 		}
 		running.Go(func() {
 			defer f.promotionBatches.Release(1)
-			failures.addFiles(f.drainBatch(ctx, batch, source.pullFromArchives, lookupTime)...)
+			failures.addFiles(f.drainBatch(ctx, batch, source.pullFromArchives, f.promoteBatch, lookupTime)...)
 		})
 	}
 	running.Wait()

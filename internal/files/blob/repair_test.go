@@ -17,6 +17,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/placement"
+	"serafin.example/store/internal/files/pack"
 )
 
 // waitForStats checks site a.
@@ -139,7 +140,7 @@ func TestAcknowledgedFilesSurviveRandomFaults(t *testing.T) {
 				random := rand.New(rand.NewPCG(1, uint64(site)))
 				for clock.Sleep(ctx, 5*time.Millisecond) == nil {
 					file := c.newFile(64)
-					if err := writer.Quorum.writeToSite(c.ctx, file.Key, file.data); err != nil {
+					if err := writer.Quorum.writeToSite(c.ctx, file.Key, pack.OriginUpload, file.data); err != nil {
 						continue
 					}
 					acknowledged[site] = append(acknowledged[site], file)

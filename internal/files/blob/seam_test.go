@@ -402,7 +402,7 @@ func TestEnsureWaitsForARunningWrite(t *testing.T) {
 		}
 	}
 	setStalled(true)
-	gate.Quorum.startSiteWrite(transport.ChannelBulk, file.Key, file.data, func(error) {})
+	gate.Quorum.startSiteWrite(transport.ChannelBulk, file.Key, pack.OriginUpload, file.data, func(error) {})
 	results := startEnsure(gate, true, file)
 	running := gate.Quorum.writes[getSlotIndex(file.Key)].Load()
 	running.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/iobuffer"
+	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
 )
@@ -37,6 +38,11 @@ type verifyingSink struct {
 // openVerifiedSiteWrite is openSiteWrite for bytes from a client or from the peer site.
 func (c *QuorumClient) openVerifiedSiteWrite(channel transport.Channel, key ids.FileKey) *verifyingSink {
 	return &verifyingSink{c.openSiteWrite(channel, key), newFileDigest()}
+}
+
+// openVerifiedCopy is openVerifiedSiteWrite for openWriteWithOrigin.
+func (c *QuorumClient) openVerifiedCopy(channel transport.Channel, key ids.FileKey, origin pack.Origin) *verifyingSink {
+	return &verifyingSink{c.openWriteWithOrigin(channel, key, origin), newFileDigest()}
 }
 
 func (v *verifyingSink) WriteSegment(ctx context.Context, segment iobuffer.Shared) error {

@@ -14,6 +14,7 @@ import (
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/base/timing"
 	"serafin.example/store/internal/domain/placement"
+	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
 )
@@ -37,6 +38,7 @@ type siteWrite struct {
 	quorum  *QuorumClient
 	channel transport.Channel
 	writeHeader
+	origin      pack.Origin
 	description []byte
 	order       nodeOrder
 	// streams has the first targets of order.nodes.
@@ -118,9 +120,17 @@ func (o *writeOutcome) getError(listLength int) error {
 
 // openSiteWrite takes bytes whose hash the caller verifies before Commit.
 func (c *QuorumClient) openSiteWrite(channel transport.Channel, key ids.FileKey) *siteWrite {
+	return c.openWriteWithOrigin(channel, key, pack.OriginUpload)
+}
+
+// openWriteWithOrigin does not verify the placement unless origin is pack.OriginUpload, so the caller must then pin the file.
+func (c *QuorumClient) openWriteWithOrigin(channel transport.Channel, key ids.FileKey, origin pack.Origin) *siteWrite {
 	sent, files := c.getStamp()
+	if origin != pack.OriginUpload {
+		sent = c.getCopyStamp(origin)
+	}
 	order, targetCount := c.selector.selectWriteTargets(files.Groups[key.GetGroup()].Nodes, channel)
-	w := &siteWrite{quorum: c, channel: channel, writeHeader: writeHeader{key, sent}, order: order}
+	w := &siteWrite{quorum: c, channel: channel, writeHeader: writeHeader{key, sent}, origin: origin, order: order}
 	w.description, w.streams = w.encodeHeader(), make([]*transfer.Stream, targetCount)
 	for index := range w.streams {
 		w.streams[index], w.states[index] = c.links.OpenStream(w.order.nodes[index], channel, w.description), targetPending
@@ -129,16 +139,16 @@ func (c *QuorumClient) openSiteWrite(channel transport.Channel, key ids.FileKey)
 }
 
 // startSiteWrite writes a copy of a verified file of one chunk. It does not block, and done must not block.
-func (c *QuorumClient) startSiteWrite(channel transport.Channel, key ids.FileKey, data []byte, done func(error)) {
+func (c *QuorumClient) startSiteWrite(channel transport.Channel, key ids.FileKey, origin pack.Origin, data []byte, done func(error)) {
 	file := iobuffer.CopyShared(data)
 	defer file.Release()
-	c.openSiteWrite(channel, key).Commit(c.ctx, file, func(_ []byte, err error) { done(err) })
+	c.openWriteWithOrigin(channel, key, origin).Commit(c.ctx, file, func(_ []byte, err error) { done(err) })
 }
 
 // writeToSite is the blocking form of startSiteWrite, at live priority.
-func (c *QuorumClient) writeToSite(ctx context.Context, key ids.FileKey, data []byte) error {
+func (c *QuorumClient) writeToSite(ctx context.Context, key ids.FileKey, origin pack.Origin, data []byte) error {
 	results := make(chan error, 1)
-	c.startSiteWrite(transport.ChannelBulk, key, data, func(err error) { results <- err })
+	c.startSiteWrite(transport.ChannelBulk, key, origin, data, func(err error) { results <- err })
 	select {
 	case err := <-results:
 		return err
@@ -277,7 +287,9 @@ func (w *siteWrite) stopAndUnlock() {
 func (w *siteWrite) finishAndUnlock() {
 	err := w.outcome.getError(w.order.length)
 	if err == nil {
-		w.quorum.sitePins.addFile(ids.FileInfo{Key: w.key, Size: w.size}, w.stamp.epoch)
+		if w.origin == pack.OriginUpload {
+			w.quorum.sitePins.addFile(ids.FileInfo{Key: w.key, Size: w.size}, w.stamp.epoch)
+		}
 		if w.isLive() && w.isRetained() {
 			w.quorum.copyHedges.recordTransfer(w.startTime, time.Now(), w.size)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/files/transfer"
 )
 
@@ -19,7 +20,7 @@ func (w *siteWrite) repeatAndUnlock(isMoved bool) {
 		case w.isRetained():
 			file := w.retained.TakePrefix(w.retained.Size)
 			defer file.Release()
-			_, err := commitSink(ctx, w.quorum.openSiteWrite(w.channel, w.key), file)
+			_, err := commitSink(ctx, w.quorum.openWriteWithOrigin(w.channel, w.key, w.origin), file)
 			w.reportResult(err)
 		default:
 			w.reportResult(w.copyFromHolder(w.ctx))
@@ -32,7 +33,7 @@ func (w *siteWrite) repeatAndUnlock(isMoved bool) {
 
 // copyFromHolder usually finds that enough of the nodes that have stored the file are still in its list.
 func (w *siteWrite) copyFromHolder(ctx context.Context) error {
-	locations, err := w.quorum.runQuery(ctx, queryOptions{mode: modePin, renewsUpload: true, keys: []ids.FileKey{w.key}})
+	locations, err := w.quorum.runQuery(ctx, queryOptions{mode: modePin, renewsUpload: w.origin == pack.OriginUpload, keys: []ids.FileKey{w.key}})
 	if err != nil || locations[0].isDurable() {
 		return err
 	}
@@ -40,7 +41,7 @@ func (w *siteWrite) copyFromHolder(ctx context.Context) error {
 		return w.quorum.readFromOnlyHolder(ctx, w.holder, read)
 	}
 	return w.quorum.downloader.copyLargeFile(ctx, ids.FileInfo{Key: w.key, Size: w.size}, readChunk, func() transfer.Sink {
-		repetition := w.quorum.openSiteWrite(w.channel, w.key)
+		repetition := w.quorum.openWriteWithOrigin(w.channel, w.key, w.origin)
 		repetition.isRepetition = true
 		return &verifyingSink{repetition, newFileDigest()}
 	})

@@ -241,29 +241,39 @@ func (s *EnvelopeService) checkAbsentFile(ctx context.Context, lookups *referenc
 	if isReferenced, err = lookups.startLookup(key).waitForResult(ctx); !isReferenced {
 		return false, err
 	}
+	// A purge removes an evicted file at once, before the check or during it.
+	checkErr := s.options.Files.Resolver.Check(ctx, []ids.FileInfo{{Key: key, Size: blob.UnknownSize}})
 	if s.hasArchive() {
-		// A purge since the lookup has removed an evicted file at once.
 		if isReferenced, err = (&referenceLookups{batcher: s.references}).startLookup(key).waitForResult(ctx); !isReferenced {
 			return false, err
 		}
 	}
-	return true, s.options.Files.Resolver.Check(ctx, []ids.FileInfo{{Key: key, Size: blob.UnknownSize}})
+	return true, checkErr
 }
 
 // resolveFiles is blob.Resolver.Resolve, except that no envelope lists the first file with blob.UnknownSize.
 func (s *EnvelopeService) resolveFiles(ctx context.Context, keys []ids.FileKey) ([]int64, error) {
 	defer timing.StartSpan(ctx).EndSpan(timing.StageFileRead, 0)
 	ctx, lookups := s.prepareReferenceLookups(ctx, false)
+	markDeleted := func(index int) []int64 {
+		sizes := make([]int64, len(keys))
+		sizes[index] = blob.UnknownSize
+		return sizes
+	}
 	deletedIndex, evictedKeys, err := s.findDeletedFile(ctx, lookups, keys)
 	if deletedIndex >= 0 {
-		sizes := make([]int64, len(keys))
-		sizes[deletedIndex] = blob.UnknownSize
-		return sizes, err
+		return markDeleted(deletedIndex), err
 	}
 	s.options.Files.Resolver.StartPromotions(evictedKeys)
 	for {
 		sizes, err := s.options.Files.Resolver.Resolve(ctx, keys)
 		index := slices.Index(sizes, blob.UnknownSize)
+		if index < 0 && err == nil && lookups.hasStarted() {
+			// A file may have ceased to exist during its fetch, and a new reference must not bring it back.
+			if index, _, err = s.findDeletedFile(ctx, &referenceLookups{batcher: s.references}, keys); index >= 0 {
+				return markDeleted(index), err
+			}
+		}
 		if index < 0 {
 			return sizes, err
 		}

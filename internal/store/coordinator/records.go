@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
@@ -31,7 +32,16 @@ func (s *EnvelopeService) GetEnvelope(ctx context.Context, key ids.EnvelopeKey, 
 	if err != nil {
 		return storeapi.Record{}, err
 	}
-	return s.completeRecord(ctx, key, first, options.MinVersion, s.newRecordCheck(key))
+	return s.completeRecord(ctx, key, first, options.MinVersion, func(ctx context.Context, files []ids.FileInfo) error {
+		err := s.newRecordCheck(key)(ctx, files)
+		if _, isLost := errors.AsType[*storeapi.LostFilesError](err); isLost {
+			// A purge during the check removes an evicted file at once.
+			if _, readErr := s.readRecordPage(ctx, key, &shard.RecordRange{}, 0); readErr != nil {
+				return readErr
+			}
+		}
+		return err
+	})
 }
 
 // findReceiptRecord returns nil on any failure, because the write has succeeded.

@@ -55,6 +55,13 @@ type referenceLookup struct {
 	index int
 }
 
+// hasStarted reports whether this site has lacked the proof or the copies of any file.
+func (l *referenceLookups) hasStarted() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.started) > 0
+}
+
 func (l *referenceLookups) startLookup(key ids.FileKey) referenceLookup {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -1,0 +1,63 @@
+package virtual
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/archive/objectstore"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/test/scenario"
+)
+
+// purgeDuringRequest purges an evicted envelope while the request at a1 waits for the store, and returns the answer to that request.
+// With isDelivered, the store has read the bundle before the purge.
+func purgeDuringRequest(f evictionFixture, document history.File, envelopeID string, request scenario.AttemptFunc, isDelivered bool) *history.Operation {
+	f.envelopeIDs = []string{envelopeID}
+	f.waitForEviction()
+	for _, site := range history.Sites {
+		if store := f.Virtual.GetArchiveStore(site); isDelivered {
+			store.SetReadRate(int64(len(document.GetContent())))
+		} else {
+			store.SetFault(func(_ context.Context, operation, _ string) error {
+				if operation == "get" {
+					time.Sleep(time.Second)
+					return objectstore.ErrNotFound // The purge has deleted the bundle.
+				}
+				return nil
+			})
+		}
+	}
+	answers := make(chan *history.Operation, 1)
+	go func() { answers <- f.SendOnce("a1", request) }()
+	time.Sleep(200 * time.Millisecond)
+	f.WaitForSuccess("a2", f.NewPurge(envelopeID))
+	f.requireStatusCode(http.StatusNotFound, "a3", f.NewDownload(document))
+	return <-answers
+}
+
+func TestPromotionDuringAPurgeDoesNotReviveTheFile(t *testing.T) {
+	runArchiverTest(t, func(t *testing.T, archiver *archiverFixture) {
+		f, document := evictionFixture{archiver}, history.NewFile(scenario.SmallFileSize)
+		create := purgeDuringRequest(f, document, f.finishEnvelope(document), f.newReference(document), true)
+		require.False(t, create.IsSuccess(), "a create has named the file after its 404: %s", create)
+		for range 5 {
+			for _, site := range history.Sites {
+				require.Equal(t, http.StatusNotFound, f.SendOnce(site, f.NewDownload(document)).Status, "site %s", site)
+			}
+			time.Sleep(500 * time.Millisecond)
+		}
+	}, withArchiveAfter(0), withOneShard)
+}
+
+func TestReadDuringAPurgeReportsNoLostFile(t *testing.T) {
+	runArchiverTest(t, func(t *testing.T, archiver *archiverFixture) {
+		f, document := evictionFixture{archiver}, history.NewFile(scenario.SmallFileSize)
+		envelopeID := f.finishEnvelope(document)
+		read := purgeDuringRequest(f, document, envelopeID, f.NewRead(envelopeID), false)
+		require.Equal(t, http.StatusGone, read.Status, "%s", read)
+	}, withArchiveAfter(0), withOneShard)
+}
