@@ -64,9 +64,15 @@ func (s *Store) ListCandidates(queuedBefore time.Time, limit int) (page Candidat
 		}
 		cursor.offset += uint32(h.getRecordLength())
 	}
+	expeditedKeys, _ := s.expeditedKeys.takeKeys(limit - len(page.Keys))
+	page.Keys = append(page.Keys, expeditedKeys...)
+	page.HasMore = page.HasMore || len(page.Keys) >= limit
 	page.Cursor = appendLocation(nil, cursor)
 	return page, nil
 }
+
+// ExpediteCandidates makes ListCandidates return keys once, without waiting for the earlier records of the queue. It is not durable, and may drop keys.
+func (s *Store) ExpediteCandidates(keys []ids.FileKey) { s.expeditedKeys.addKeys(keys...) }
 
 // findNextRecord returns the first intact header at or after start and its location, or nil and the end of the log.
 func (s *Store) findNextRecord(start location) (*header, location, error) {

@@ -204,6 +204,9 @@ func (c *committer) applyAccepted(logEnd location, byteCount int64, err error) e
 			c.store.index.packs.markUntrackedCopy(r.previous.pack)
 		case r.kind != kindDelete && err == nil:
 			r.superseded = c.store.index.applyRecord(&r.header, r.location, r.previous)
+			if r.result && !r.origin.IsConfirmed() {
+				c.store.unconfirmedKeys.addKeys(r.key)
+			}
 		}
 	}
 	if err != nil {

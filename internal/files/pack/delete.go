@@ -31,7 +31,8 @@ func (s *Store) SetEpochFloor(epoch uint64) {
 func (s *Store) meetsCondition(e entry, condition DeleteCondition) bool {
 	s.floorMutex.Lock()
 	defer s.floorMutex.Unlock()
-	isInGracePeriod := e.hasCopy() && e.uploadUnixMicro >= condition.UploadedBefore.UnixMicro()
+	// A copy with OriginDeleted has the time of its repair, at which its site had ruled out a recent upload.
+	isInGracePeriod := e.hasCopy() && e.origin != OriginDeleted && e.uploadUnixMicro >= condition.UploadedBefore.UnixMicro()
 	return s.hasFloor && condition.Epoch >= s.epochFloor && !isInGracePeriod
 }
 
@@ -61,6 +62,9 @@ func (s *Store) commitDeletes(keys []ids.FileKey, condition DeleteCondition) (is
 		requests[index].header = header{kind: kindDelete, key: key}
 	}
 	defer s.deletes.isOutdated.Store(true)
+	if observe := s.deleteObserver.Load(); observe != nil {
+		defer (*observe)()
+	}
 	if err := s.commitAndWait(requests...); err != nil {
 		return nil, err
 	}

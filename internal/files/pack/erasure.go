@@ -88,6 +88,14 @@ func (s *Store) GetDeletedRepairTime() time.Time {
 	return time.UnixMicro(s.deletedRepairUnixMicro.Load())
 }
 
+// SetDeleteObserver makes each call that may have changed GetDeletedRepairTime call observe, which may block, before it returns.
+func (s *Store) SetDeleteObserver(observe func()) { s.deleteObserver.Store(&observe) }
+
+// TakeUnconfirmedKeys returns the files that this node has received with an unconfirmed origin since the last call. With hasOverflowed, some are missing.
+func (s *Store) TakeUnconfirmedKeys() (keys []ids.FileKey, hasOverflowed bool) {
+	return s.unconfirmedKeys.takeKeys(maxKeySetSize)
+}
+
 // recordDeletedCopy precedes the removal of e from the index.
 func (s *Store) recordDeletedCopy(e entry) {
 	if e.hasCopy() && e.origin != OriginUpload && e.uploadUnixMicro > s.deletedRepairUnixMicro.Load() {

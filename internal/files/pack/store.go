@@ -129,7 +129,10 @@ type Store struct {
 	isClosed        atomic.Bool
 	// deletedRepairUnixMicro is the result of GetDeletedRepairTime. Only the committer writes it.
 	deletedRepairUnixMicro atomic.Int64
-	closeOnce              func() error
+	deleteObserver         atomic.Pointer[func()]
+	// unconfirmedKeys serves TakeUnconfirmedKeys, and expeditedKeys ExpediteCandidates.
+	unconfirmedKeys, expeditedKeys keySet
+	closeOnce                      func() error
 }
 
 // Open opens or creates the store in options.Directory. It replays the log since the last index

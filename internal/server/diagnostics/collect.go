@@ -69,6 +69,7 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 	}
 	slices.SortFunc(report.Nodes, func(a, b NodeReport) int { return cmp.Compare(a.Name, b.Name) })
 	if own == nil {
+		report.Erasure = buildErasureReport(&report, nil, shardCount, time.Now())
 		return report
 	}
 	status := coordinator.ComputeSiteStatus(own.listSummaries(), peer.listSummaries(), shardCount)
@@ -93,7 +94,7 @@ func buildSiteReport(site ids.Site, members []config.Node, own, peer *siteSample
 		report.State = refineCatchingUp(own, peer, shardCount)
 	}
 	report.isArchiveDetached = (report.Archive == nil || report.Archive.Attachment == nil) && peer.knowsPeerArchive() || report.Archive != nil && report.Archive.AwaitedArchiveID != ""
-	report.Erasure = buildErasureReport(&report, own.Nodes, time.Now())
+	report.Erasure = buildErasureReport(&report, own.Nodes, shardCount, time.Now())
 	return report
 }
 

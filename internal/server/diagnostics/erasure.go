@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/internal/store/erasure"
 )
@@ -27,14 +29,33 @@ func (s *NodeSample) GetOldestPurgeTime() time.Time {
 	return erasure.SelectEarlier(s.Erasure.OldestPurgeTime, s.Archive.OldestErasureTime)
 }
 
-// buildErasureReport returns nil if all purges are erased.
-func buildErasureReport(site *SiteReport, samples []*NodeSample, now time.Time) *ErasureReport {
+// countUnexaminedShards counts the shards for whose purges no leader has answered.
+func countUnexaminedShards(samples []*NodeSample, shardCount int) int {
+	isExamined := map[ids.Shard]bool{}
+	for _, sample := range samples {
+		for _, condition := range sample.Conditions {
+			// An empty replica has yet to be seeded with the purges of the other site.
+			id, isEmpty := ids.Shard(condition.Summary.Shard), condition.Summary.GetHeader().GetProtocol() == nil
+			if !isEmpty && (sample.Erasure.Shards == nil || slices.Contains(sample.Erasure.Shards, id)) {
+				isExamined[id] = true
+			}
+		}
+	}
+	return shardCount - len(isExamined)
+}
+
+// buildErasureReport returns nil if all purges are known to be erased.
+func buildErasureReport(site *SiteReport, samples []*NodeSample, shardCount int, now time.Time) *ErasureReport {
 	report := &ErasureReport{Obstacle: findErasureObstacle(site, samples)}
 	for _, sample := range samples {
 		if purgeTime := sample.GetOldestPurgeTime(); !purgeTime.IsZero() {
 			report.OldestPurgeTime = erasure.SelectEarlier(report.OldestPurgeTime, purgeTime)
 			report.IsLate = report.IsLate || now.Sub(purgeTime).Seconds() > sample.Erasure.WarningAgeSeconds
 		}
+	}
+	if count := countUnexaminedShards(samples, shardCount); count > 0 {
+		report.OldestPurgeTime = cmp.Or(report.OldestPurgeTime, now.UTC().Truncate(time.Second))
+		report.Obstacle = cmp.Or(report.Obstacle, fmt.Sprintf("%d of %d shards have not reported their purges", count, shardCount))
 	}
 	if report.OldestPurgeTime.IsZero() {
 		return nil

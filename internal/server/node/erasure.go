@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"serafin.example/store/internal/domain/storeapi"
@@ -12,6 +14,17 @@ import (
 	"serafin.example/store/internal/store/erasure"
 	"serafin.example/store/internal/store/gc"
 )
+
+func (n *node) getErasurePath() string { return filepath.Join(n.dataDirectory, "erasure") }
+
+// isDiskNew reports whether the data directory has neither records nor files. It must precede their opening.
+func (n *node) isDiskNew() bool {
+	names, err := n.environment.FS.List(n.dataDirectory)
+	hasData := slices.ContainsFunc(names, func(name string) bool {
+		return slices.Contains([]string{"records", "files", "commit.log", "quarantine"}, name)
+	})
+	return errors.Is(err, fs.ErrNotExist) || err == nil && !hasData
+}
 
 // newEraser calls getDiagnostics only after startErasure.
 func (n *node) newEraser(store storeapi.Store, getDiagnostics func() *diagnostics.Service) *erasure.Service {
@@ -22,7 +35,7 @@ func (n *node) newEraser(store storeapi.Store, getDiagnostics func() *diagnostic
 	}
 	startTime := n.clock.GuessTime()
 	return erasure.New(erasure.Options{
-		Policy: policy, FS: n.environment.FS, ProgressPath: filepath.Join(n.dataDirectory, "erasure"),
+		Policy: policy, FS: n.environment.FS, ProgressPath: n.getErasurePath(), Packs: n.packs,
 		Transport: n.transport, SiteMap: n.siteMap, Shards: n.shards, IsUp: n.liveness.IsUp, ReadTime: n.clock.ReadLatestTime,
 		IsSiteSettled: isSiteSettled,
 		OverdueFiles: gc.OverdueFinder{Packs: n.packs, Background: n.background, Options: gc.Options{

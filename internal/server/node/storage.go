@@ -15,6 +15,7 @@ import (
 	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/multiraft"
 	"serafin.example/store/internal/recovery/datadir"
+	"serafin.example/store/internal/store/erasure"
 )
 
 // errFileLost makes the process exit with a failure, so that its supervisor starts it again.
@@ -23,6 +24,7 @@ var errFileLost = errors.New("the node has stopped to save a file that was lost 
 func (n *node) openStorage() error {
 	process := n.process
 	identity := &sitemap.Identity{ClusterId: process.ID, Node: uint32(process.Self), ShardCount: uint32(process.ShardCount)}
+	isDiskNew := n.isDiskNew()
 	directory, err := datadir.Open(datadir.Options{
 		CacheBytes: admission.GetMemoryBudget() / 2,
 		FS:         n.environment.FS, Path: n.dataDirectory, ClusterID: process.ID, Node: process.Self, OnFatal: n.stopProcess,
@@ -37,6 +39,11 @@ func (n *node) openStorage() error {
 	}
 	n.directory, n.records, n.log, n.quarantine = directory, directory.DB, directory.Log, directory.Quarantine
 	n.closeOnStop(directory)
+	if isDiskNew {
+		if err := erasure.MarkDiskNew(n.environment.FS, n.getErasurePath()); err != nil {
+			return err
+		}
+	}
 	if n.packs, err = n.openFileStore(); err != nil {
 		return fmt.Errorf("open the files in %s: %w", n.dataDirectory, err)
 	}

@@ -1,11 +1,13 @@
 package erasure
 
 // A repair or a move can give a node a purged file after its own search. So a pass waits until no node of the site
-// has the files that it has found, and a node that has received one of them late gives up its watermark.
+// has the files that it has found, and a node that has received or deleted a late copy gives up its watermark.
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -52,39 +54,87 @@ func (s *Service) findSiteCopies(ctx context.Context, keys []ids.FileKey) ([]ids
 	return ids.SplitFileKeySet(heldKeys), nil
 }
 
-// serveFindCopies takes and returns concatenated keys. It answers only once a late copy has durably reset the watermark.
+// serveFindCopies takes and returns concatenated keys. It answers only once a late copy has durably withdrawn the watermark.
 func (s *Service) serveFindCopies(payload []byte) ([]byte, error) {
 	heldKeys, repairTime, err := s.options.OverdueFiles.SelectHeldFiles(ids.SplitFileKeySet(payload))
 	if err != nil {
 		return nil, err
 	}
+	return ids.JoinFileKeys(heldKeys), s.recordRepairTime(repairTime)
+}
+
+// examineDeletedCopies follows each delete, because the bytes of a late copy stay in its pack and in the write-ahead log.
+func (s *Service) examineDeletedCopies() {
+	if _, err := s.serveFindCopies(nil); err != nil {
+		slog.Warn("the withdrawal of the erasure watermark was not stored", "error", err)
+	}
+}
+
+// examineReceivedCopies withdraws the watermark if this node has received an unconfirmed copy of an unreferenced file.
+// Its source may have left the site since, or have given up its own copy.
+func (s *Service) examineReceivedCopies(ctx context.Context) error {
+	s.receivedMutex.Lock()
+	defer s.receivedMutex.Unlock()
+	keys, hasOverflowed := s.options.Packs.TakeUnconfirmedKeys()
+	if s.receivedKeys = append(s.receivedKeys, keys...); hasOverflowed || len(s.receivedKeys) > maxKeysPerCall {
+		s.receivedKeys = nil // A pass examines all files.
+		return s.recordRepairTime(s.options.OverdueFiles.GetStoreTime())
+	}
+	heldKeys, _, err := s.options.OverdueFiles.SelectHeldFiles(ids.SplitFileKeySet(ids.JoinFileKeys(s.receivedKeys)))
+	if err == nil {
+		heldKeys, err = s.options.OverdueFiles.SelectUnreferencedFiles(ctx, heldKeys)
+	}
+	if err == nil {
+		_, err = s.serveFindCopies(ids.JoinFileKeys(heldKeys))
+	}
+	if err == nil {
+		s.receivedKeys = nil
+	}
+	return err
+}
+
+// serveStatus keeps the site's watermark from advancing while a received copy cannot be examined.
+func (s *Service) serveStatus() ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout/2)
+	defer cancel()
+	err := s.examineReceivedCopies(ctx)
+	status := s.GetStatus()
+	if err != nil {
+		status.ErasedBefore = SelectEarlier(status.ErasedBefore, s.options.SiteMap.GetMap().GetErasedBefore())
+	}
+	return json.Marshal(status)
+}
+
+func (s *Service) recordRepairTime(repairTime time.Time) error {
 	s.progressMutex.Lock()
 	defer s.progressMutex.Unlock()
 	if repairTime.After(s.latestRepairTime) {
 		s.latestRepairTime = repairTime
 	}
-	if stored := s.getProgress(); stored.precedesRepair(repairTime) {
-		err = s.storeProgressLocked(stored)
+	if stored := s.getProgress(); s.applyLateCopiesLocked(stored) != stored {
+		return s.storeProgressLocked(stored)
 	}
-	return ids.JoinFileKeys(heldKeys), err
+	return nil
 }
 
-func (p progress) precedesRepair(repairTime time.Time) bool {
-	return !p.ErasedBefore.IsZero() && repairTime.After(p.SearchTime)
+// applyLateCopiesLocked needs progressMutex. It withdraws the watermark of p if its search has missed a copy.
+func (s *Service) applyLateCopiesLocked(p progress) progress {
+	if s.latestRepairTime.After(p.SearchTime) {
+		return p.withdrawWatermark(s.options.SiteMap.GetMap().GetErasedBefore())
+	}
+	return p
 }
 
-// storeProgressLocked needs progressMutex. If the search of next has missed a copy, it stores the zero value, with which a pass is due.
+// storeProgressLocked needs progressMutex. A withdrawal takes effect even if it cannot be stored.
 func (s *Service) storeProgressLocked(next progress) error {
-	if next.precedesRepair(s.latestRepairTime) {
-		next = progress{}
-	}
-	if err := atomicfile.WriteJSONTo(s.options.FS, s.options.ProgressPath, next, atomicfile.Sync); err != nil {
-		return err
-	}
+	next = s.applyLateCopiesLocked(next)
+	err := atomicfile.WriteJSONTo(s.options.FS, s.options.ProgressPath, next, atomicfile.Sync)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.progress = next
-	return nil
+	if err == nil || next.IsInherited {
+		s.progress = next
+	}
+	return err
 }
 
 func (s *Service) getProgress() progress {

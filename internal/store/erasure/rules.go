@@ -40,18 +40,43 @@ func (p Policy) GetWarningAge() time.Duration {
 
 // progress is what a node stores.
 type progress struct {
-	// ErasedBefore is the node's watermark: it has no byte of a purge that its site applied earlier. Zero means unknown.
+	// ErasedBefore is the node's watermark: it has no byte of a purge that its site applied earlier.
 	ErasedBefore time.Time `json:"erased_before,omitzero"`
+	// IsInherited means that ErasedBefore rests on no search. It is at most what the site's watermark was then, so no node had an earlier purge to pass on.
+	IsInherited bool `json:"is_inherited,omitempty"`
+	// IsDiskNew means that the node has not joined its site since it started on an empty data directory.
+	IsDiskNew bool `json:"is_disk_new,omitempty"`
 	// PassTime is the start of the last successful pass, or of the node.
 	PassTime time.Time `json:"pass_time"`
 	// SearchTime is the start of the search for overdue files on which ErasedBefore rests, by the clock of the pack store.
 	SearchTime time.Time `json:"search_time,omitzero"`
 }
 
+// inheritWatermark completes what a starting node has read. Without a watermark, a disk that is not new may hold any purge.
+func (p progress) inheritWatermark(siteWatermark time.Time) progress {
+	switch {
+	case p.IsDiskNew:
+		return progress{ErasedBefore: siteWatermark, IsInherited: true}
+	case p.ErasedBefore.IsZero():
+		return progress{ErasedBefore: time.Unix(0, 0), IsInherited: true}
+	default:
+		return p
+	}
+}
+
+// withdrawWatermark is for a node that has received a purged file after its search. A pass is then due.
+func (p progress) withdrawWatermark(siteWatermark time.Time) progress {
+	if !p.IsInherited {
+		p = progress{ErasedBefore: p.ErasedBefore, IsInherited: true}
+	}
+	p.ErasedBefore = SelectEarlier(p.ErasedBefore, siteWatermark)
+	return p
+}
+
 // isPassDue takes cleanupTracker.cleanedBefore.
 func (p Policy) isPassDue(stored progress, cleanedBefore, now time.Time) bool {
 	// After an outage, the first pass precedes the catch-up and the cleanup, so it must not postpone the next.
-	wasPassEarly := !stored.ErasedBefore.IsZero() && stored.PassTime.Sub(stored.ErasedBefore) > p.GetPeriod()
+	wasPassEarly := stored.IsInherited || !stored.ErasedBefore.IsZero() && stored.PassTime.Sub(stored.ErasedBefore) > p.GetPeriod()
 	return now.Sub(stored.PassTime).Abs() >= p.GetPeriod() || wasPassEarly && cleanedBefore.After(stored.ErasedBefore)
 }
 

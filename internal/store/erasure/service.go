@@ -18,6 +18,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/syncutil"
 	"serafin.example/store/internal/cluster/sitemap"
+	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/records/shard"
 	"serafin.example/store/internal/store/shardhost"
@@ -48,6 +49,7 @@ type Options struct {
 	Policy
 	FS           vfs.FS
 	ProgressPath string
+	Packs        *pack.Store
 	Transport    *transport.Transport
 	SiteMap      *sitemap.Manager
 	Shards       *shardhost.Host
@@ -63,10 +65,12 @@ type Options struct {
 
 // Status is one node's share of its site's erasure.
 type Status struct {
-	// ErasedBefore is the node's watermark, or zero if it has none yet.
+	// ErasedBefore is the node's watermark. It is zero if a node of release 0.3 has none yet.
 	ErasedBefore time.Time `json:"erased_before,omitzero"`
 	// OldestPurgeTime is that of the oldest purge that a node of the site may still hold, in the shards that this node leads.
 	OldestPurgeTime time.Time `json:"oldest_purge_at,omitzero"`
+	// Shards holds the shards that OldestPurgeTime covers. It is nil for a node of release 0.3.
+	Shards []ids.Shard `json:"shards"`
 	// Error is the cause for which the node's last pass has failed.
 	Error string `json:"error,omitempty"`
 	// WarningAgeSeconds is Policy.GetWarningAge.
@@ -79,8 +83,12 @@ type Service struct {
 
 	// progressMutex serializes the writes of progress, and guards latestRepairTime.
 	progressMutex syncutil.ChannelMutex
-	// latestRepairTime is the highest repairTime of a file that a pass of any node waits for.
+	// latestRepairTime is the highest repairTime of an unreferenced or deleted copy.
 	latestRepairTime time.Time
+
+	// receivedMutex guards receivedKeys, the results of pack.Store.TakeUnconfirmedKeys that await their examination.
+	receivedMutex syncutil.ChannelMutex
+	receivedKeys  []ids.FileKey
 
 	mutex         sync.Mutex
 	progress      progress
@@ -88,17 +96,30 @@ type Service struct {
 	passErr       error
 }
 
-// New registers the handlers.
+// MarkDiskNew is for a data directory that was empty at this start.
+func MarkDiskNew(fs vfs.FS, progressPath string) error {
+	return atomicfile.WriteJSONTo(fs, progressPath, progress{IsDiskNew: true}, atomicfile.Sync)
+}
+
+// New registers the handlers. The node must have joined its site.
 func New(options Options) *Service {
 	s := &Service{options: options}
 	if content, err := atomicfile.ReadFile(options.FS, options.ProgressPath); err != nil || json.Unmarshal(content, &s.progress) != nil {
 		s.progress = progress{} // The next pass replaces a missing or damaged file.
 	}
+	wasDiskNew := s.progress.IsDiskNew
+	if s.progress = s.progress.inheritWatermark(options.SiteMap.GetMap().GetErasedBefore()); wasDiskNew {
+		if err := s.storeProgressLocked(s.progress); err != nil {
+			slog.Warn("the first erasure watermark was not stored", "error", err)
+		}
+	}
+	options.Packs.SetDeleteObserver(s.examineDeletedCopies)
+	s.examineDeletedCopies()
 	options.Transport.Handle(transport.MethodErasureFindCopies, transport.ScopeSite, func(request *transport.Request) {
 		go func() { request.Answer(s.serveFindCopies(request.Payload)) }()
 	})
 	options.Transport.Handle(transport.MethodErasureGetStatus, transport.ScopeSite, func(request *transport.Request) {
-		go func() { request.Answer(json.Marshal(s.GetStatus())) }()
+		go func() { request.Answer(s.serveStatus()) }()
 	})
 	return s
 }
@@ -143,9 +164,9 @@ func (s *Service) runPasses(ctx context.Context) {
 		if !s.options.isPassDue(stored, cleanedBefore, now) || time.Now().Before(retryTime) {
 			continue
 		}
-		next := progress{ErasedBefore: stored.ErasedBefore, PassTime: now, SearchTime: stored.SearchTime}
-		if !cleanedBefore.IsZero() {
-			next.ErasedBefore = cleanedBefore
+		next := stored
+		if next.PassTime = now; !cleanedBefore.IsZero() {
+			next.ErasedBefore, next.IsInherited = cleanedBefore, false
 		}
 		startTime := time.Now()
 		err := s.runPass(ctx, stored, next)
@@ -162,11 +183,14 @@ func (s *Service) runPasses(ctx context.Context) {
 // A file that stays delays the stages by half a period at most.
 func (s *Service) runPass(ctx context.Context, stored, next progress) (err error) {
 	var overdueKeys []ids.FileKey
-	if !next.ErasedBefore.Equal(stored.ErasedBefore) {
-		next.SearchTime = s.options.OverdueFiles.GetStoreTime()
-		if overdueKeys, err = s.options.OverdueFiles.QueueOverdueFiles(ctx); err == nil {
-			overdueKeys, err = s.awaitCleanup(ctx, overdueKeys)
-		}
+	searchTime := s.options.OverdueFiles.GetStoreTime()
+	foundKeys, searchErr := s.options.OverdueFiles.QueueOverdueFiles(ctx)
+	if searchErr == nil {
+		foundKeys, searchErr = s.awaitCleanup(ctx, foundKeys)
+	}
+	// An unchanged watermark does not depend on the search.
+	if !next.ErasedBefore.Equal(stored.ErasedBefore) || next.IsInherited != stored.IsInherited {
+		next.SearchTime, overdueKeys, err = searchTime, foundKeys, searchErr
 	}
 	if len(overdueKeys) > 0 {
 		// The wait continues with the same files, because a new search would add those of later purges.
@@ -220,7 +244,7 @@ func (s *Service) recordPass(err error) {
 // GetStatus reads one row of each shard that this node leads.
 func (s *Service) GetStatus() Status {
 	s.mutex.Lock()
-	status := Status{ErasedBefore: s.progress.ErasedBefore, WarningAgeSeconds: s.options.GetWarningAge().Seconds()}
+	status := Status{ErasedBefore: s.progress.ErasedBefore, Shards: []ids.Shard{}, WarningAgeSeconds: s.options.GetWarningAge().Seconds()}
 	if s.passErr != nil {
 		status.Error = s.passErr.Error()
 	}
@@ -228,6 +252,7 @@ func (s *Service) GetStatus() Status {
 	siteWatermark := s.options.SiteMap.GetMap().GetErasedBefore()
 	for _, id := range s.options.Shards.ListLedShards() {
 		_ = s.options.Shards.PeekShard(id, func(rows shard.Reader) { // It fails only if the shard has just got another leader.
+			status.Shards = append(status.Shards, id)
 			status.OldestPurgeTime = SelectEarlier(status.OldestPurgeTime, findPendingPurgeTime(rows, siteWatermark))
 		})
 	}

@@ -50,6 +50,7 @@ func (f OverdueFinder) QueueOverdueFiles(ctx context.Context) (overdueKeys []ids
 		}
 		keys, err := f.selectOverdueCopies(ctx, copies)
 		if err == nil && len(keys) > 0 {
+			f.Packs.ExpediteCandidates(keys)
 			err = f.Packs.AddCandidates(keys, f.getGraceCutoff())
 		}
 		if err != nil {

@@ -1,0 +1,109 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/server/diagnostics"
+	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
+)
+
+const slowErasureDeadline = 3 * time.Minute
+
+// runSlowErasureTest has one voided envelope, whose document is the marker. A pass runs once a minute.
+func runSlowErasureTest(t *testing.T, test func(*testing.T, *erasureFixture), adjustments ...func(*testcluster.Options)) {
+	usePolicy := func(options *testcluster.Options) {
+		options.ShardCount, options.FileGracePeriod, options.GCInterval, options.EraseWithin = 2, erasureGracePeriod, time.Second, slowErasureDeadline
+	}
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		document := history.NewFile(scenario.SmallFileSize)
+		f := &erasureFixture{Scenario: s, t: t, markers: [][]byte{document.GetContent()[:32]}}
+		f.envelopeID = s.WaitForSuccess("a", s.NewCreate(document)).EnvelopeID
+		s.WaitForSuccess("a", s.NewAction(f.envelopeID, client.StepVoid))
+		time.Sleep(time.Second) // The third copy arrives.
+		test(t, f)
+	}, append([]func(*testcluster.Options){usePolicy}, adjustments...)...)
+}
+
+func (f *erasureFixture) getErasureReport() *diagnostics.ErasureReport {
+	return f.WaitForErasureReport("the status is served", func(*diagnostics.Report) bool { return true }).Sites[0].Erasure
+}
+
+// requireTruthfulStatus compares the status of site a with its disks once a second, until the erasure is reported.
+func (f *erasureFixture) requireTruthfulStatus() {
+	for deadline := time.Now().Add(slowErasureDeadline); f.getErasureReport() != nil; time.Sleep(time.Second) {
+		require.True(f.t, time.Now().Before(deadline), "the erasure is not reported")
+	}
+	require.Empty(f.t, f.findMarkerFiles("a", f.markers...), "the erasure is reported too early")
+}
+
+func TestErasureIsNotReportedWhileAReturnedNodeHasSpreadItsCopy(t *testing.T) {
+	runSlowErasureTest(t, func(t *testing.T, f *erasureFixture) {
+		node := listMarkerHolders(t, f.Scenario, "a", f.markers...)[0]
+		f.InjectFaults("kill " + node)
+		time.Sleep(15 * time.Second)
+		f.purgeEnvelope()
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, []string{node}, listMarkerHolders(t, f.Scenario, "a", f.markers...))
+		f.InjectFaults("start " + node)
+		f.requireTruthfulStatus()
+	}, useFastReplacement(4))
+}
+
+func TestSnapshotFromBeforeTheFirstPassMakesAPurgePendingAgain(t *testing.T) {
+	runSlowErasureTest(t, func(_ *testing.T, f *erasureFixture) {
+		f.InjectFaults("snapshot a2")
+		f.purgeEnvelope()
+		f.requireTruthfulStatus()
+		f.InjectFaults("rollback a2", "start a2")
+		time.Sleep(slowErasureDeadline/24 + 3*time.Second) // The leader of the site map has asked each node.
+		f.requireTruthfulStatus()
+	})
+}
+
+func TestFrequentDiskReplacementsDoNotHoldBackTheErasureReport(t *testing.T) {
+	runSlowErasureTest(t, func(t *testing.T, f *erasureFixture) {
+		f.purgeEnvelope()
+		for _, node := range []string{"a1", "a2", "a3"} {
+			f.InjectFaults("wipe "+node, "start "+node)
+			time.Sleep(55 * time.Second)
+		}
+		require.Nil(t, f.getErasureReport())
+		f.requireNoMarkers()
+		f.InjectFaults("wipe a1", "start a1")
+		time.Sleep(15 * time.Second)
+		require.Nil(t, f.getErasureReport(), "a new disk makes an erased purge pending")
+	})
+}
+
+func TestShortRestartDoesNotRenewTheGracePeriodOfAPurgedFile(t *testing.T) {
+	const gracePeriod, deadline = 90 * time.Second, 18 * time.Second
+	runSlowErasureTest(t, func(_ *testing.T, f *erasureFixture) {
+		time.Sleep(gracePeriod + 5*time.Second)
+		f.InjectFaults("stop a1")
+		f.WaitForSuccess("b", f.NewCreate(history.NewFile(100))) // Its record blocks the queues of candidates.
+		f.WaitForSuccess("b", f.NewPurge(f.envelopeID))
+		purgeTime := time.Now()
+		time.Sleep(4 * time.Second)
+		f.InjectFaults("start a1")
+		time.Sleep(time.Until(purgeTime.Add(deadline)))
+		f.requireNoMarkers()
+	}, func(options *testcluster.Options) {
+		options.FileGracePeriod, options.EraseWithin = gracePeriod, deadline
+	})
+}
+
+func TestSiteWithoutLeadersDoesNotReportAnErasure(t *testing.T) {
+	runSlowErasureTest(t, func(t *testing.T, f *erasureFixture) {
+		f.purgeEnvelope()
+		f.InjectFaults("kill b")
+		report := f.WaitForErasureReport("site b is silent", func(report *diagnostics.Report) bool { return report.Sites[1].Shards.Led == 0 })
+		require.NotNil(t, report.Sites[1].Erasure)
+		f.InjectFaults("start b")
+	})
+}
