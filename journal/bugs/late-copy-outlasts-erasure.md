@@ -15,4 +15,4 @@ It also does so if it has deleted any copy that was repaired since that search.
 
 **Cost.** A node can run a further pass after a repair or a move. While a node is down, the passes of the others do not finish if they have found overdue files; that node held back the site's watermark anyway.
 
-**What remains.** By the code, no search finds a file if all its holders hand it to nodes that have searched already, before they search themselves. And a handoff or a fetch from the other site stores a proven file as an upload, which is exempt for one grace period. The next pass erases both.
+**What remains.** A handoff or a fetch from the other site stores a proven file as an upload, which is exempt for one grace period. The next pass erases it. [PB3](erasure-status-ahead-of-disks.md) covers the copies that no search finds.

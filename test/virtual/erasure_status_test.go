@@ -9,11 +9,16 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/server/diagnostics"
+	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
 
-const slowErasureDeadline = 3 * time.Minute
+const slowErasureDeadline, longGracePeriod = 3 * time.Minute, 45 * time.Second
+
+func useDeadlineBelowGracePeriod(options *testcluster.Options) {
+	options.FileGracePeriod, options.EraseWithin = longGracePeriod, erasureDeadline
+}
 
 // runSlowErasureTest has one voided envelope, whose document is the marker. A pass runs once a minute.
 func runSlowErasureTest(t *testing.T, test func(*testing.T, *erasureFixture), adjustments ...func(*testcluster.Options)) {
@@ -61,7 +66,7 @@ func TestSnapshotFromBeforeTheFirstPassMakesAPurgePendingAgain(t *testing.T) {
 		f.purgeEnvelope()
 		f.requireTruthfulStatus()
 		f.InjectFaults("rollback a2", "start a2")
-		time.Sleep(slowErasureDeadline/24 + 3*time.Second) // The leader of the site map has asked each node.
+		f.WaitForSuccess("a2", f.NewCreate(history.NewFile(100)))
 		f.requireTruthfulStatus()
 	})
 }
@@ -82,20 +87,29 @@ func TestFrequentDiskReplacementsDoNotHoldBackTheErasureReport(t *testing.T) {
 }
 
 func TestShortRestartDoesNotRenewTheGracePeriodOfAPurgedFile(t *testing.T) {
-	const gracePeriod, deadline = 90 * time.Second, 18 * time.Second
 	runSlowErasureTest(t, func(_ *testing.T, f *erasureFixture) {
-		time.Sleep(gracePeriod + 5*time.Second)
+		time.Sleep(longGracePeriod + 5*time.Second)
 		f.InjectFaults("stop a1")
 		f.WaitForSuccess("b", f.NewCreate(history.NewFile(100))) // Its record blocks the queues of candidates.
 		f.WaitForSuccess("b", f.NewPurge(f.envelopeID))
 		purgeTime := time.Now()
 		time.Sleep(4 * time.Second)
 		f.InjectFaults("start a1")
-		time.Sleep(time.Until(purgeTime.Add(deadline)))
+		time.Sleep(time.Until(purgeTime.Add(erasureDeadline)))
 		f.requireNoMarkers()
-	}, func(options *testcluster.Options) {
-		options.FileGracePeriod, options.EraseWithin = gracePeriod, deadline
-	})
+	}, useDeadlineBelowGracePeriod)
+}
+
+func TestDiskReplacementDoesNotRenewTheGracePeriodOfAPurgedFile(t *testing.T) {
+	knownbug.ExpectFailure(t, "PK1", "the file has missed its deadline")
+	runSlowErasureTest(t, func(t *testing.T, f *erasureFixture) {
+		time.Sleep(longGracePeriod + 5*time.Second)
+		f.InjectFaults("wipe a1", "start a1")
+		f.WaitForRecovery()
+		f.WaitForSuccess("b", f.NewPurge(f.envelopeID))
+		time.Sleep(erasureDeadline)
+		require.Empty(t, f.findMarkerFiles("a", f.markers...), "the file has missed its deadline")
+	}, useDeadlineBelowGracePeriod)
 }
 
 func TestSiteWithoutLeadersDoesNotReportAnErasure(t *testing.T) {

@@ -44,6 +44,19 @@ func countUnexaminedShards(samples []*NodeSample, shardCount int) int {
 	return shardCount - len(isExamined)
 }
 
+// describeErasureDoubt returns why samples may omit a purge that is not erased, or "".
+func describeErasureDoubt(samples []*NodeSample, shardCount int) string {
+	if count := countUnexaminedShards(samples, shardCount); count > 0 {
+		return fmt.Sprintf("%d of %d shards have not reported their purges", count, shardCount)
+	}
+	for _, sample := range samples {
+		if sample.Erasure.IsBehindSite {
+			return fmt.Sprintf("node %s has a restored disk", sample.Name)
+		}
+	}
+	return ""
+}
+
 // buildErasureReport returns nil if all purges are known to be erased.
 func buildErasureReport(site *SiteReport, samples []*NodeSample, shardCount int, now time.Time) *ErasureReport {
 	report := &ErasureReport{Obstacle: findErasureObstacle(site, samples)}
@@ -53,9 +66,8 @@ func buildErasureReport(site *SiteReport, samples []*NodeSample, shardCount int,
 			report.IsLate = report.IsLate || now.Sub(purgeTime).Seconds() > sample.Erasure.WarningAgeSeconds
 		}
 	}
-	if count := countUnexaminedShards(samples, shardCount); count > 0 {
-		report.OldestPurgeTime = cmp.Or(report.OldestPurgeTime, now.UTC().Truncate(time.Second))
-		report.Obstacle = cmp.Or(report.Obstacle, fmt.Sprintf("%d of %d shards have not reported their purges", count, shardCount))
+	if doubt := describeErasureDoubt(samples, shardCount); doubt != "" {
+		report.OldestPurgeTime, report.Obstacle = cmp.Or(report.OldestPurgeTime, now.UTC().Truncate(time.Second)), cmp.Or(report.Obstacle, doubt)
 	}
 	if report.OldestPurgeTime.IsZero() {
 		return nil

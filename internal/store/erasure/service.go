@@ -69,6 +69,8 @@ type Status struct {
 	ErasedBefore time.Time `json:"erased_before,omitzero"`
 	// OldestPurgeTime is that of the oldest purge that a node of the site may still hold, in the shards that this node leads.
 	OldestPurgeTime time.Time `json:"oldest_purge_at,omitzero"`
+	// IsBehindSite means that the node has a restored disk, and the site's watermark has yet to be lowered to ErasedBefore.
+	IsBehindSite bool `json:"is_behind_site,omitempty"`
 	// Shards holds the shards that OldestPurgeTime covers. It is nil for a node of release 0.3.
 	Shards []ids.Shard `json:"shards"`
 	// Error is the cause for which the node's last pass has failed.
@@ -250,6 +252,7 @@ func (s *Service) GetStatus() Status {
 	}
 	s.mutex.Unlock()
 	siteWatermark := s.options.SiteMap.GetMap().GetErasedBefore()
+	status.IsBehindSite = status.ErasedBefore.Before(siteWatermark)
 	for _, id := range s.options.Shards.ListLedShards() {
 		_ = s.options.Shards.PeekShard(id, func(rows shard.Reader) { // It fails only if the shard has just got another leader.
 			status.Shards = append(status.Shards, id)
