@@ -53,7 +53,7 @@ func TestErasureIsNotReportedWhileAReturnedNodeHasSpreadItsCopy(t *testing.T) {
 		f.InjectFaults("kill " + node)
 		time.Sleep(15 * time.Second)
 		f.purgeEnvelope()
-		time.Sleep(2 * time.Minute)
+		time.Sleep(113 * time.Second) // The other nodes have just finished their third pass.
 		require.Equal(t, []string{node}, listMarkerHolders(t, f.Scenario, "a", f.markers...))
 		f.InjectFaults("start " + node)
 		f.requireTruthfulStatus()

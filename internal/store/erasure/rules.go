@@ -7,9 +7,11 @@ import "time"
 const (
 	// passesPerDeadline leaves two thirds of the deadline for a slow or failed pass.
 	passesPerDeadline = 3
-	checksPerPeriod   = 8
-	minCheckInterval  = 100 * time.Millisecond
-	maxCheckInterval  = 10 * time.Minute
+	// A new node needs about eight checks for its first own watermark.
+	checksPerPeriod  = 16
+	retriesPerPeriod = 8
+	minCheckInterval = 100 * time.Millisecond
+	maxCheckInterval = 10 * time.Minute
 	// maxCatchUpTime is how far a follower may lag without needing a snapshot after a pass.
 	maxCatchUpTime = 10 * time.Minute
 	// roundsPerWait includes the round that was running when a wait began.

@@ -174,7 +174,7 @@ func (s *Service) runPasses(ctx context.Context) {
 		err := s.runPass(ctx, stored, next)
 		if err == nil {
 			slog.Info("erasure pass finished", "seconds", time.Since(startTime).Seconds())
-		} else if retryTime = time.Now().Add(s.options.GetPeriod() / checksPerPeriod); ctx.Err() == nil {
+		} else if retryTime = time.Now().Add(s.options.GetPeriod() / retriesPerPeriod); ctx.Err() == nil {
 			slog.Warn("erasure pass failed", "error", err)
 		}
 		s.recordPass(err)
