@@ -11,6 +11,6 @@
 
 **Rejected.** The creation time of a data directory as its first watermark: the node can still receive purges from before that time, by a repair or in a Raft log.
 
-**Test.** `TestErasureIsNotReportedWhileAReturnedNodeHasSpreadItsCopy`, `TestSnapshotFromBeforeTheFirstPassMakesAPurgePendingAgain`, `TestFrequentDiskReplacementsDoNotHoldBackTheErasureReport`, `TestSiteWithoutLeadersDoesNotReportAnErasure`.
+**Test.** `TestCopyFromAReturnedNodeMakesItsReceiversRepeatTheirErasure`, `TestSnapshotFromBeforeTheFirstPassMakesAPurgePendingAgain`, `TestFrequentDiskReplacementsDoNotHoldBackTheErasureReport`, `TestSiteWithoutLeadersDoesNotReportAnErasure`.
 
 **Cost.** A new node runs one more pass. Each deleted copy that was repaired or fetched after the node's search causes one too. `erasure` also appears during an election or an outage on a cluster without purges. A node of release 0.3 that has no watermark yet makes all earlier purges pending when it is upgraded, possibly as late, until its pass about one grace period later.

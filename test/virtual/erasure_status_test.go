@@ -47,15 +47,19 @@ func (f *erasureFixture) requireTruthfulStatus() {
 	require.Empty(f.t, f.findMarkerFiles("a", f.markers...), "the erasure is reported too early")
 }
 
-func TestErasureIsNotReportedWhileAReturnedNodeHasSpreadItsCopy(t *testing.T) {
+func TestCopyFromAReturnedNodeMakesItsReceiversRepeatTheirErasure(t *testing.T) {
 	runSlowErasureTest(t, func(t *testing.T, f *erasureFixture) {
 		node := listMarkerHolders(t, f.Scenario, "a", f.markers...)[0]
 		f.InjectFaults("kill " + node)
 		time.Sleep(15 * time.Second)
 		f.purgeEnvelope()
-		time.Sleep(113 * time.Second) // The other nodes have just finished their third pass.
+		time.Sleep(126 * time.Second) // The other nodes have just finished their third pass.
 		require.Equal(t, []string{node}, listMarkerHolders(t, f.Scenario, "a", f.markers...))
+		// With these, the packs have too many live bytes for a routine compaction.
+		f.SendConcurrently("a", 10, func(int) scenario.AttemptFunc { return f.NewCreate(history.NewFile(1 << 20)) })
 		f.InjectFaults("start " + node)
+		time.Sleep(40 * time.Second)
+		require.Subset(t, []string{node}, listMarkerHolders(t, f.Scenario, "a", f.markers...), "a node has kept its watermark, and awaits its regular pass")
 		f.requireTruthfulStatus()
 	}, useFastReplacement(4))
 }
