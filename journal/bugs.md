@@ -805,3 +805,20 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | PH5 | fixed | `TestHoldsOfVersion6AreRestoredThroughNodesOfRelease03` | [restore-through-old-node-waits](bugs/restore-through-old-node-waits.md) |
 | PH6 | fixed | `TestStopPublishesFinalCounterIfHistoryChangesDuringItsSave` | [stop-publishes-no-final-counter](bugs/stop-publishes-no-final-counter.md) |
 | PC5 | fixed | `TestStepWaitsForAnOutsideRoundUnlessThePeerHasSentTheTime`, `TestSiteThatIsSuspendedAsTheWitnessFailsBackdatesNoStep` | [time-after-suspension](bugs/time-after-suspension.md) |
+| PC1 | fixed | `TestColdStartWithAWrongSiteMeasuresNoSuspension`, `TestRandomClockFaultsOfOneLocationEndNoDeadline` | [carried-time-is-trusted](bugs/carried-time-is-trusted.md) |
+| PC2 | fixed | `TestColdStartWithAWrongSiteMeasuresNoSuspension` | [carried-time-is-trusted](bugs/carried-time-is-trusted.md) |
+| PC3 | fixed | `TestSlewedSiteDisputesDeadlinesAndTokensWithoutTheWitness` | [carried-time-is-trusted](bugs/carried-time-is-trusted.md) |
+| PC4 | fixed | `TestResumedSiteTakesTheTimeOfRestartedPeers`, `TestRandomSuspensionOfOneSiteHidesNoDeadline` | [carried-time-is-trusted](bugs/carried-time-is-trusted.md) |
+| PC6 | fixed | `TestOneClockOfTheOtherSiteConfirmsNoTime` | [carried-time-is-trusted](bugs/carried-time-is-trusted.md) |
+| PC9 | fixed | `TestBackupTimeIsNotAheadOfAnyLocation`, `TestWriteDeadlineHasNotPassedAtANodeWhoseClockIsAhead` | [disputed-backup-time](bugs/disputed-backup-time.md) |
+| PJ1 | fixed | `TestRandomClockFaultsOfOneLocationAndOneNodeEndNoDeadline` | [carried-time-is-trusted](bugs/carried-time-is-trusted.md) |
+| PJ2 | fixed | `TestRandomClockFaultsOfOneLocationEndNoDeadline` | [carried-time-is-trusted](bugs/carried-time-is-trusted.md) |
+| PB1 | fixed | `TestSiteWithoutLeadersDoesNotReportAnErasure` | [erasure-status-ahead-of-disks](bugs/erasure-status-ahead-of-disks.md) |
+| PB2 | fixed | `TestShortRestartDoesNotRenewTheGracePeriodOfAPurgedFile` | [repair-renews-grace-period](bugs/repair-renews-grace-period.md) |
+| PB3 | fixed | `TestCopyFromAReturnedNodeMakesItsReceiversRepeatTheirErasure` | [erasure-status-ahead-of-disks](bugs/erasure-status-ahead-of-disks.md) |
+| PB4 | fixed | `TestSnapshotFromBeforeTheFirstPassMakesAPurgePendingAgain` | [erasure-status-ahead-of-disks](bugs/erasure-status-ahead-of-disks.md) |
+| PB5 | fixed | `TestFrequentDiskReplacementsDoNotHoldBackTheErasureReport` | [erasure-status-ahead-of-disks](bugs/erasure-status-ahead-of-disks.md) |
+| PB6 | fixed | `TestPromotionDuringAPurgeDoesNotReviveTheFile` | [fetch-revives-purged-file](bugs/fetch-revives-purged-file.md) |
+| PB7 | fixed | `TestReadDuringAPurgeReportsNoLostFile` | [fetch-revives-purged-file](bugs/fetch-revives-purged-file.md) |
+| PB8 | fixed | `TestFetchProvesAFileOnlyIfItStillExists` | [fetch-revives-purged-file](bugs/fetch-revives-purged-file.md) |
+| PK1 | open | `TestDiskReplacementDoesNotRenewTheGracePeriodOfAPurgedFile` | [repair-renews-grace-period](bugs/repair-renews-grace-period.md) |
