@@ -98,6 +98,10 @@ The search is exhaustive, with random walks at larger bounds.
 8. No envelope has two final steps with one key, and no site creates an envelope whose key it holds.
 9. While no site detaches, one create key makes exactly one envelope.
 10. A site that reaches neither its peer nor the witness can acknowledge each of its creates. Denials are only simulated, and a `Detach` that keeps no create is in the model `recovery`.
+11. No `Takeover` frees the key of a create that a `Detach` has kept because of the witness's answer.
+
+In the scenario `keep-check`, a `Detach` reveals only later whether it keeps its creates, and may abandon them until then. Invariant 10 exempts the abandoned ones.
+Its first search ended in a deadlock of two mirrors, because the model lacked a rule of the code: a peer that has detached since its create withdraws nothing.
 
 It assumes that `serafin witness confirm-disk` is run only for the current disk. It omits Raft, deposed leaders, clocks, files and forwarding,
 which `internal/verify/simulation` covers.
@@ -120,11 +124,14 @@ Two scenarios give the sites different numbers of voters. One has anchor files, 
 10. In the scenario that restores one site's machines without a trace, no envelope that a site knows goes backwards before a loss is reported, or the restored site makes a doubtful takeover. If the copy is from the cut in which the site is restored, no forgotten envelope counts as absent either.
 11. Until an operator confirms a loss, a shard that waits for nothing has every step that a client has seen, except after such a restore. Missing voters are replaced, and `site recover` also runs without a flag ([former voters](former-voters.md)).
 
+The scenario `purges` ends chains with a purge, which no grant makes final, and merges it by `merge.NeedsPurge`. Invariants 1 and 2 then show a purged envelope that returns.
+A tombstone also ends the steps of other branches, so invariants 4 and 7 exempt those. A tombstone keeps its chain in place of feed rows, and holds are omitted.
+
 Invariants 1 and 2 exclude the steps of a disk that the shard or an operator has given up, and everything after `site recover` on old disks.
 Invariant 4 includes them. Invariants 5 and 6 end when an operator gives up state.
 
 The model assumes a current witness, that a declared site's group never runs again, and that disk counters clear an old disk only if the witness is their sole observer, or the machines were restored whole from a copy with a grant or private envelopes;
-the mutation `counters-miss-a-rollback` shows what follows otherwise. It omits purges, files, express copies, repeated requests, delayed messages, halts, the skipping of shared log prefixes,
+the mutation `counters-miss-a-rollback` shows what follows otherwise. It omits files, express copies, repeated requests, delayed messages, halts, the skipping of shared log prefixes,
 the resolution of forks, and all damage but a lost deletion of a create.
 
 ### `replicas`: one Raft group

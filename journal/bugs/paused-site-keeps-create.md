@@ -39,7 +39,7 @@ This entry argued that no fix exists, because the origin can be paused after any
 the grant of a `Detach` excludes every later takeover, so a decision that rests on the grant cannot become outdated. It also covers the site whose mirror is still open from an earlier outage.
 
 **Fix.** The leader that proposes a `Detach` which keeps creates answers no create, reports no kept position and ingests nothing until the witness has answered its request for the grant.
-If a takeover bars the grant, it abandons the creates by a second command, which nobody can tell from a `Detach` that did so. That command needs cluster version 6. The models have no such step; only the simulation covers it.
+If a takeover bars the grant, it abandons the creates by a second command, which nobody can tell from a `Detach` that did so. That command needs cluster version 6. The scenario `keep-check` of the model `sites` covers it.
 
 **Cost.** The creates in flight at a cut are answered one more round trip to the witness later.
 

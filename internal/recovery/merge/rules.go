@@ -112,13 +112,18 @@ func isRepeated(step *envelope.Step, live *shard.Comparison) bool {
 	return slices.ContainsFunc(live.LaterRequestIds, func(id []byte) bool { return bytes.Equal(id, requestID) })
 }
 
-// decidePurge returns the request for the tombstone of source, or nil if none is needed. events holds the
-// source's feed rows of the envelope, which are all that remains of the purged branch.
-func decidePurge(source shard.SourceEnvelope, events []*shard.FeedRow, live *shard.Comparison, changes ShardChanges) *shard.MergeRequest {
+// NeedsPurge reports whether the live shard must get the purge of source, as a tombstone or as a branch.
+func NeedsPurge(source shard.SourceEnvelope, live *shard.Comparison, changes ShardChanges) bool {
 	if source.PurgeStep != nil {
 		changes = changes.restrictToSteps(source.PurgeStep)
 	}
-	if live.IsPurged || live.HasPurgedBranch || !changes.mayBeAcknowledged(source.PurgeFinality) {
+	return !live.IsPurged && !live.HasPurgedBranch && changes.mayBeAcknowledged(source.PurgeFinality)
+}
+
+// decidePurge returns the request for the tombstone of source, or nil if none is needed. events holds the
+// source's feed rows of the envelope, which are all that remains of the purged branch.
+func decidePurge(source shard.SourceEnvelope, events []*shard.FeedRow, live *shard.Comparison, changes ShardChanges) *shard.MergeRequest {
+	if !NeedsPurge(source, live, changes) {
 		return nil
 	}
 	request := &shard.MergeRequest{Action: shard.MergeAction_MERGE_ACTION_PURGE, Steps: source.Tombstone.EncodeSteps(), LastHash: live.LastHash}

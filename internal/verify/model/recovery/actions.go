@@ -43,6 +43,7 @@ const (
 	actionLosePeer
 	actionReplaceVoter
 	actionRecordWithdrawals
+	actionPurge
 	actionKindCount
 )
 
@@ -52,7 +53,7 @@ var actionDescriptions = [actionKindCount]string{
 	"ingests an entry", "accepts a confirmation", "commits a solo grant", "attaches", "transfers the peer's envelopes back", "runs a round of variant",
 	"commits its trust", "holds envelopes for the peer", "adopts the witness's numbers", "is seeded", "merges envelope", "lets the peer merge envelope",
 	"releases a source", "stops the node of a source", "declares its peer destroyed", "stores its header", "finds its peer gone", "replaces its missing voter",
-	"records the peer's withdrawals",
+	"records the peer's withdrawals", "purges envelope",
 }
 
 // grantFromPeer is the argument of actionGetGrant for a grant without the witness.
@@ -180,6 +181,7 @@ func (w *world) listLocalActions(s *site, addIf addFunc) {
 	}
 	for index := range w.envelopeIDs {
 		addIf(w.remaining.steps > 0 && w.canAppendStep(s, index), actionStep, index)
+		addIf(w.remaining.purges > 0 && w.canAppendPurge(s, index), actionPurge, index)
 	}
 	addIf(w.remaining.detaches > 0 && !p.IsDetached, actionDetach, 0)
 	addIf(w.remaining.detaches > 0 && !p.IsDetached && w.abandonsCreates, actionDetach, detachAbandoningCreates)
@@ -251,6 +253,9 @@ func (w *world) applyProtocolAction(s *site, a action) (isApplied bool) {
 	case actionStep:
 		w.remaining.steps--
 		w.appendStep(s, int(a.argument))
+	case actionPurge:
+		w.remaining.purges--
+		w.appendPurge(s, int(a.argument))
 	case actionDetach:
 		w.remaining.detaches--
 		if w.appendMarker(s, crosssite.MarkerKind_MARKER_KIND_DETACH); a.argument == detachAbandoningCreates {

@@ -29,7 +29,7 @@ func (w *world) observeClients() {
 func (w *world) showFinalSteps(s *site, index int) error {
 	stored := &s.envelopes[index]
 	for _, step := range stored.chain {
-		if shown := w.shown[index]; s.isFinal(stored.birth, step.location) {
+		if shown := w.shown[index]; w.isStepFinal(s, stored.birth, step) {
 			if !w.isRollbackUnnoticed && !shown.hasAll(step.ancestry) && !step.ancestry.hasAll(shown&^w.unprotected) {
 				return fmt.Errorf("1: %s shows steps %b of envelope %d after steps %b", s.id, step.ancestry, index, shown)
 			}
@@ -45,7 +45,7 @@ func (w *world) checkRead(s *site, index int) error {
 	// After any cold start, a real leader uses no lease until it has mirrored the log that the peer had then.
 	isLeaseUsable := s.lease.isValid && s.protocol.CanUseLease(s.lease.detachNumber) && !s.protocol.MayHaveShownUnmirroredSteps()
 	hasLease := isLeaseUsable && (birth.IsCoveredByPartialLease() || !s.lease.isPartial)
-	isAnswered := (hasLease || s.protocol.CanReadWithoutPeer(birth)) && (len(stored.chain) == 0 || s.isFinal(birth, stored.chain[len(stored.chain)-1].location))
+	isAnswered := (hasLease || s.protocol.CanReadWithoutPeer(birth)) && (len(stored.chain) == 0 || w.isStepFinal(s, birth, stored.chain[len(stored.chain)-1]))
 	if len(stored.chain) == 0 && s.protocol.MayPeerRestore(birth.Origin) && w.mutation != originIgnoresPeerMerge {
 		isAnswered = isLeaseUsable
 	}
@@ -109,7 +109,7 @@ func (w *world) checkEnvelopes() error {
 			return fmt.Errorf("4: after healing, the sites hold envelope %d as %v and %v", index, a, b)
 		}
 		for siteIndex, stored := range []*envelope{a, b} {
-			available := stored.getAncestry()
+			available := stored.getAncestry() | w.getPurgedSteps(&w.sites[siteIndex])
 			if !w.isAdmitted(&w.sites[siteIndex], index) {
 				available |= stored.branchSteps
 			}
@@ -152,7 +152,7 @@ func (w *world) checkRestoredCreate(s *site, index int) error {
 
 // checkLossReport checks invariant 7.
 func (w *world) checkLossReport() error {
-	if lost := w.everShown &^ w.untracedSteps &^ w.declaredSteps &^ w.sites[ids.SiteA].getStoredSteps(); lost != 0 && !w.isLossReported {
+	if lost := w.everShown &^ w.untracedSteps &^ w.declaredSteps &^ w.sites[ids.SiteA].getStoredSteps() &^ w.getPurgedSteps(&w.sites[ids.SiteA]); lost != 0 && !w.isLossReported {
 		return fmt.Errorf("7: after healing, steps %b are lost, and no loss was reported", lost)
 	}
 	return nil

@@ -71,7 +71,7 @@ func (w *world) appendCreate(s *site, key uint8) {
 
 func (w *world) canAppendStep(s *site, index int) bool {
 	stored := &s.envelopes[index]
-	return len(stored.chain) > 0 && s.protocol.CanAppendStep(stored.birth) && w.isAdmitted(s, index)
+	return len(stored.chain) > 0 && s.protocol.CanAppendStep(stored.birth) && w.isAdmitted(s, index) && !w.isPurgeOrdered(s, index)
 }
 
 func (w *world) appendStep(s *site, index int) {

@@ -106,33 +106,48 @@ func (w *world) compareEnvelope(s *site, index int, chain []storedStep) *shard.C
 	return comparison
 }
 
+// getShardChanges compares owner with its first source.
+func (w *world) getShardChanges(owner *site) merge.ShardChanges {
+	merged := owner.sources[0]
+	return merge.ShardChanges{
+		HasNewLoss: owner.loss.ConcernsSource(&shard.Header{Protocol: merged.protocol, Loss: merged.loss}), AreUnprovenRunsRecorded: true, Source: merged.protocol,
+		IsReplaced: !crosssite.AreOfSameGroup(merged.protocol.LogPosition, owner.protocol.LogPosition) ||
+			merged.protocol.Recovery.UnprovenRunId != owner.protocol.Recovery.UnprovenRunId,
+	}
+}
+
 // findMissingSteps returns what an envelope of owner must get from its first source: steps that extend it, or a branch.
 func (w *world) findMissingSteps(owner *site, index int) (extension []storedStep, branchSteps stepSet) {
 	merged, live := owner.sources[0], &owner.envelopes[index]
 	kept, stored := &merged.envelopes[index], live.getAncestry()|live.branchSteps
-	if branchSteps = kept.branchSteps; !stored.hasAll(kept.getAncestry()) {
-		chain := shard.SourceChain{Branch: make(shard.Branch, len(kept.chain)), Finalities: make([]shard.Finality, len(kept.chain))}
+	steps := w.getSourceChain(merged, index)
+	if branchSteps = kept.branchSteps; w.isPurgeOrdered(owner, index) {
+		return nil, 0
+	}
+	if len(steps) > 0 && !stored.hasAll(steps[len(steps)-1].ancestry) {
+		chain := shard.SourceChain{Branch: make(shard.Branch, len(steps)), Finalities: make([]shard.Finality, len(steps))}
 		chain.IsCreateUnserved = merged.protocol.IsKeptByUnservedDetach(kept.chain[0].location) && w.mutation != unservedDetachKeepsCreate
 		finality := shard.FinalityVoided
-		for stepIndex := range slices.Backward(kept.chain) {
+		for stepIndex := range slices.Backward(steps) {
 			finality = max(finality, w.mutation.weakenFinality(w.getFinality(owner, index, stepIndex)))
 			chain.Branch[stepIndex], chain.Finalities[stepIndex] = newUnrepeatedStep(kept.chain[stepIndex].location), finality
 		}
 		if w.planPass(owner).IsFinalOnly {
 			chain = merge.SelectFinalSteps(chain)
 		}
-		header := &shard.Header{Protocol: merged.protocol, Loss: merged.loss}
-		comparison, changes := w.compareEnvelope(owner, index, kept.chain), merge.ShardChanges{
-			HasNewLoss: owner.loss.ConcernsSource(header), AreUnprovenRunsRecorded: true, Source: merged.protocol,
-			IsReplaced: !crosssite.AreOfSameGroup(merged.protocol.LogPosition, owner.protocol.LogPosition) ||
-				merged.protocol.Recovery.UnprovenRunId != owner.protocol.Recovery.UnprovenRunId,
-		}
+		comparison, changes := w.compareEnvelope(owner, index, steps), w.getShardChanges(owner)
 		w.mutation.weakenMergeInputs(comparison, &changes)
 		if stepCount, isFork := merge.DecideChain(chain, comparison, changes.RestrictToChain(chain, comparison)); isFork {
 			branchSteps |= kept.chain[stepCount-1].ancestry
 		} else if stepCount > 0 {
 			return kept.chain[len(live.chain):stepCount], 0
 		}
+	}
+	if w.needsPurge(owner, index) {
+		if !live.isForked() && kept.getAncestry().hasAll(live.getAncestry()) {
+			return kept.chain[len(live.chain):], 0
+		}
+		branchSteps |= kept.getAncestry()
 	}
 	if stored.hasAll(branchSteps) || w.mutation == forkIsDiscarded {
 		return nil, 0
@@ -143,6 +158,9 @@ func (w *world) findMissingSteps(owner *site, index int) (extension []storedStep
 // findAppendedSteps returns the part of findMissingSteps that fits the envelope at home.
 func (w *world) findAppendedSteps(owner, home *site, index int) (extension []storedStep, branchSteps stepSet) {
 	live := &home.envelopes[index]
+	if home != owner && w.isPurgeOrdered(home, index) {
+		return nil, 0
+	}
 	if extension, branchSteps = w.findMissingSteps(owner, index); !(live.getAncestry() | live.branchSteps).hasAll(branchSteps) {
 		return nil, branchSteps
 	}

@@ -11,6 +11,8 @@ type mutation string
 
 const (
 	coldStartIsTrusted        mutation = "cold-start-is-trusted"
+	purgeIsNotMerged          mutation = "purge-is-not-merged"
+	purgeIsFinalAtOnce        mutation = "purge-is-final-at-once"
 	countersMissARollback     mutation = "counters-miss-a-rollback"
 	idWithoutEpoch            mutation = "id-without-epoch"
 	ownLogIsNotCompared       mutation = "own-log-is-not-compared"

@@ -17,6 +17,13 @@ func newBudget(faultCount, staleVerdictCount int) budget {
 	}
 }
 
+// newPurgeBudget has fewer steps, so that the faults follow a purge in more walks.
+func newPurgeBudget(faultCount int) budget {
+	result := newBudget(faultCount, 0)
+	result.creates, result.steps, result.purges = 2, 4, 2
+	return result
+}
+
 // walkCount is the default number of random walks of each scenario.
 const walkCount = 1500
 
@@ -70,6 +77,7 @@ var scenarios = []struct {
 	{"copied with a peer grant", copiedWithPeerGrant, []mutation{doubtIgnoresCut}},
 	{"copied during a return", copiedDuringReturn, nil},
 	{"copied before a takeover arrives", copiedBeforeTakeoverArrives, nil},
+	{"purges", model{budget: newPurgeBudget(2)}, []mutation{purgeIsNotMerged, purgeIsFinalAtOnce}},
 	{"anchors", model{budget: newBudget(2, 0), hasAnchors: true}, anchorMutations},
 	{"damaged disks", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true}, []mutation{damagedSourceIsMergedLast}},
 	{"destroyed terms", model{budget: newBudget(3, 0), damagesQuarantinedDisks: true, damageDestroysTerms: true}, []mutation{destroyedTermIsTrusted}},

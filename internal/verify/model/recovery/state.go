@@ -230,7 +230,7 @@ func (s *site) isRunning() bool { return s.group != nil && !s.awaitsDisk }
 func (s *site) isEmpty() bool { return s.group == nil && !s.awaitsDisk }
 
 // budget counts the bounded events.
-type budget struct{ creates, steps, detaches, takeovers, transfers, faults, sourceStops, declarations, staleVerdicts, replacements int }
+type budget struct{ creates, steps, detaches, takeovers, transfers, faults, sourceStops, declarations, staleVerdicts, replacements, purges int }
 
 type world struct {
 	// reportsWithdrawals is that of the model.
@@ -247,6 +247,7 @@ type world struct {
 
 	envelopeIDs []envelopeID
 	stepCount   int
+	purges      stepSet
 	// lastID is the last value that has stood for a random number or a hash.
 	lastID   uint64
 	lastNode ids.NodeID

@@ -74,6 +74,8 @@ func (w *world) forgetRevokedTakeovers(s *site) {
 func (w *world) mergeSkippedStep(s *site, skipped *entry, doubt crosssite.TakeoverDoubt, canAppendStep func(crosssite.Birth) bool) {
 	switch target := &s.envelopes[skipped.envelope]; {
 	case !doubt.IsPresent() || skipped.isWithdrawable || (target.getAncestry() | target.branchSteps).hasAll(skipped.ancestry):
+	case w.hasPurge(skipped.ancestry) && !doubt.IsLossPossible():
+	case w.hasPurge(target.getAncestry()) && s.isPurgeComplete(target.chain[len(target.chain)-1].location):
 	case canAppendStep(w.getMergeBirth(s, skipped.envelope)) && skipped.parent == target.getAncestry():
 		w.restoreStep(s, skipped.envelope, skipped.ancestry, skipped.chainAncestry)
 	case doubt.IsLossPossible():

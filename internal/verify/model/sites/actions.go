@@ -29,12 +29,14 @@ const (
 	actionReseed
 	actionCommitPeerGrant
 	actionCommitPartialGrant
+	actionStartKeepCheck
+	actionEndKeepCheck
 )
 
 type action struct {
 	kind     actionKind
 	site     uint8
-	argument uint8 // envelope index, log position, detach number, grantKind or witnessDisk
+	argument uint8 // envelope index, log position, detach number, grantKind, witnessDisk or keepResult
 }
 
 type model struct {
@@ -97,6 +99,13 @@ func (m *model) ListActions(st *state, actions []action) []action {
 		canDetach := !self.isDetached() || m.mutation == detachWhileDetached
 		addIf(hasCapacity && st.remaining.detaches > 0 && canDetach, actionDetach, 0)
 		addIf(self.isDetached() && !self.haveLeasesExpired(), actionExpireLeases, 0)
+		addIf(m.keepChecks && hasCapacity && st.remaining.detaches > 0 && !self.isDetached(), actionStartKeepCheck, 0)
+		if self.mayAbandonCreates {
+			addIf(m.isKeepConfirmed(st, index), actionEndKeepCheck, keptByWitness)
+			addIf(true, actionEndKeepCheck, keptWithoutWitness)
+			addIf(true, actionEndKeepCheck, abandoned)
+			continue
+		}
 		addIf(m.canCommitGrant(st, index, grantSolo), actionCommitGrant, uint8(grantSolo))
 		addIf(m.canCommitGrant(st, index, grantTakeover), actionCommitGrant, uint8(grantTakeover))
 		addIf(m.canCommitPeerGrant(st, index), actionCommitPeerGrant, 0)
@@ -145,6 +154,12 @@ func (m *model) ApplyAction(st *state, a action) {
 	case actionDetach:
 		st.remaining.detaches--
 		appendDetach(self)
+	case actionStartKeepCheck:
+		st.remaining.detaches--
+		appendDetach(self)
+		self.mayAbandonCreates = true
+	case actionEndKeepCheck:
+		self.endKeepCheck(a.argument)
 	case actionExpireLeases:
 		self.oldestLeaseNumber = self.detachNumber
 	case actionRequestSolo:
@@ -164,7 +179,7 @@ func (m *model) ApplyAction(st *state, a action) {
 		self.skipping = m.mutation != takeoverWithoutSkip
 	case actionResync:
 		self.appendEntry(entry{kind: entryResync, argument: self.detachNumber})
-		self.detachPosition, self.privatePosition, self.excludedEnvelopes = 0, 0, 0
+		self.detachPosition, self.privatePosition, self.excludedEnvelopes, self.hasAbandonedCreates = 0, 0, 0, false
 		if m.mutation != grantSurvivesResync {
 			self.grant = grantNone
 		}

@@ -61,6 +61,10 @@ func (m *model) judgeEntry(st *state, siteIndex, confirmation uint8) createVerdi
 		return createKept
 	}
 	peerMirrorPosition, keptPosition, isWithdrawn := peer.mirrorPosition, peer.keptPosition, e.hasFlag(flagWithdrawn)
+	mayWithdraw := confirmation == oldestConfirmation || !peer.hasDetachAfter(position)
+	if peer.mayAbandonCreates && m.mutation != undecidedKeepIsReported {
+		keptPosition = 0
+	}
 	if confirmation == oldestConfirmation {
 		peerMirrorPosition, keptPosition, isWithdrawn = 0, 0, false
 	}
@@ -71,7 +75,7 @@ func (m *model) judgeEntry(st *state, siteIndex, confirmation uint8) createVerdi
 		return createKept
 	case self.skipping && (peerMirrorPosition >= self.findTakeoverPosition(maxLogLength+1) || m.mutation == skipUndecidedCreate):
 		return createVoided
-	case self.skipping || peerMirrorPosition < m.findConflictPosition(self, siteIndex, e.envelope^1):
+	case self.skipping || mayWithdraw && peerMirrorPosition < m.findConflictPosition(self, siteIndex, e.envelope^1):
 		return createUndecided
 	default:
 		return createKept
@@ -89,12 +93,16 @@ func (m *model) findConflictPosition(s *site, siteIndex, id uint8) uint8 {
 }
 
 func (m *model) canIngest(st *state, siteIndex, confirmation uint8) bool {
+	if st.sites[siteIndex].mayAbandonCreates && m.mutation != undecidedSiteIngests {
+		return false
+	}
 	return st.sites[siteIndex].mirrorPosition < st.sites[1-siteIndex].logLength && m.judgeEntry(st, siteIndex, confirmation) != createUndecided
 }
 
 // isKeptCreate reports whether the entry at position is a Create that is final by the open Detach of s.
 func (m *model) isKeptCreate(s *site, position uint8) bool {
 	return s.log[position].isCreate() && position < s.detachPosition && m.mutation != createNeedsGrant &&
+		!s.hasAbandonedCreates && (!s.mayAbandonCreates || m.mutation == undecidedCreateIsFinal) &&
 		(s.haveLeasesExpired() || m.mutation == keptBeforeLeaseExpiry)
 }
 
@@ -119,10 +127,11 @@ func (m *model) checkIsolatedCreates(s site, siteIndex uint8) error {
 	if !s.isDetached() {
 		appendDetach(&s)
 	}
-	s.oldestLeaseNumber = s.detachNumber
+	s.oldestLeaseNumber, s.mayAbandonCreates = s.detachNumber, false
 	m.finalizeEntries(&s, siteIndex)
 	for position, e := range s.log[:s.logLength+1] {
-		if e.isCreate() && !e.hasFlag(flagFinal|flagVoided) {
+		isAbandoned := s.hasAbandonedCreates && uint8(position) < s.detachPosition
+		if e.isCreate() && !e.hasFlag(flagFinal|flagVoided) && !isAbandoned {
 			return fmt.Errorf("10: Create %c%d stays tentative at an isolated site", 'a'+siteIndex, position)
 		}
 	}

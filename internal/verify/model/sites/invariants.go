@@ -10,6 +10,9 @@ func (m *model) CheckInvariants(st *state) error {
 	if err := m.checkReads(st); err != nil {
 		return err
 	}
+	if err := checkKeptCreates(st); err != nil {
+		return err
+	}
 	if err := m.checkConvergence(*st); err != nil {
 		return err
 	}
@@ -140,6 +143,7 @@ func (m *model) ingestAllEntries(st *state, siteIndex uint8) {
 // checkConvergence checks invariant 5: it delivers every message between the sites, and none to or from the witness.
 func (m *model) checkConvergence(st state) error {
 	for siteIndex := range uint8(2) {
+		st.sites[siteIndex].mayAbandonCreates = false
 		if st.sites[1-siteIndex].lost {
 			m.ApplyAction(&st, action{actionReseed, siteIndex, 0})
 		}
@@ -195,6 +199,7 @@ func (m *model) checkHandoff(start *state, siteIndex uint8) error {
 	}
 	st := *start
 	self := &st.sites[siteIndex]
+	self.mayAbandonCreates = false
 	m.acquireGrant(&st, siteIndex, grantTakeover)
 	if !m.canTakeover(self) {
 		return fmt.Errorf("6: %c cannot take over from an attached, fully mirrored peer", 'a'+siteIndex)
@@ -214,6 +219,7 @@ func (m *model) checkOneWayCut(st state, siteIndex uint8) error {
 	if peer.isDetached() && st.witness.takeover[1-siteIndex] == peer.detachNumber {
 		return nil
 	}
+	self.mayAbandonCreates, peer.mayAbandonCreates = false, false
 	m.ingestAllEntries(&st, siteIndex)
 	if self.isDetached() || m.mutation != detachOnSilenceOnly {
 		m.acquireGrant(&st, siteIndex, grantSolo)

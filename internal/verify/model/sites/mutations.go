@@ -81,6 +81,10 @@ const (
 	partialGrantAnyBirth        mutation = "partial-grant-any-birth"
 	partialGrantOfSkippedStep   mutation = "partial-grant-of-skipped-step"
 	readIgnoresTentativePurge   mutation = "read-ignores-tentative-purge"
+	keptAfterQuery              mutation = "kept-after-query"
+	undecidedCreateIsFinal      mutation = "undecided-create-is-final"
+	undecidedKeepIsReported     mutation = "undecided-keep-is-reported"
+	undecidedSiteIngests        mutation = "undecided-site-ingests"
 )
 
 // mutationsByScenario lists each mutation under the scenario whose search must find a violation.
@@ -102,6 +106,7 @@ var mutationsByScenario = map[string][]mutation{
 		actionKeyNotMirrored, voidKeepsActionKey, createKeyWithoutOrigin,
 		createWithoutTieBreak, bothSitesWithdraw, ingestUndecidedCreate, withdrawAfterDetach, stepOnWithdrawableCreate,
 	},
+	"keep-check": {keptAfterQuery, undecidedCreateIsFinal, undecidedKeepIsReported, undecidedSiteIngests},
 	"witness": {
 		witnessTrustsOldDisk, witnessOneReport, witnessStaleReport, witnessRecoversGrantedOnly,
 		witnessTrustsIntactDisk, confirmOldDisk, confirmEmptyDisk, confirmationSurvivesRestart, witnessReportOverwrites,

@@ -22,7 +22,7 @@ func (m *model) getCreateKeySlot(id uint8) uint8 {
 
 func (m *model) canCreate(s *site, siteIndex, id uint8) bool {
 	keyKnown := m.retries && (s.envelopes[id].createKeyIndexed || s.envelopes[id^1].createKeyIndexed)
-	return id%2 == siteIndex && s.envelopes[id].version == 0 && !keyKnown
+	return id%2 == siteIndex && s.envelopes[id].version == 0 && !keyKnown && !s.mayAbandonCreates
 }
 
 func (m *model) canStep(s *site, siteIndex, id uint8) bool {

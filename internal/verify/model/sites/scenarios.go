@@ -12,6 +12,7 @@ type scenario struct {
 	roundTrips      bool  // include one read by round trip
 	retries         bool  // include idempotency keys
 	expressCopies   bool  // include copies of envelopes sent ahead of the log
+	keepChecks      bool  // include a Detach that decides on its Creates later
 }
 
 // The budgets list creates, steps, detaches, takeovers, transfers, witness restarts and site losses.
@@ -22,6 +23,7 @@ var exhaustiveScenarios = []scenario{
 	{name: "round-trip", envelopeCount: 1, terminalVersion: 9, roundTrips: true, budget: budget{1, 1, 1, 1, 1, 0, 0}, fullBudget: budget{1, 2, 2, 1, 1, 0, 0}},
 	{name: "retry", envelopeCount: 2, terminalVersion: 9, retries: true, budget: budget{3, 1, 1, 1, 0, 0, 0}, fullBudget: budget{3, 2, 2, 1, 0, 0, 0}},
 	{name: "retry-reseed", envelopeCount: 2, terminalVersion: 9, retries: true, expressCopies: true, budget: budget{2, 0, 1, 1, 0, 0, 1}, fullBudget: budget{3, 0, 2, 1, 1, 0, 1}},
+	{name: "keep-check", envelopeCount: 2, terminalVersion: 9, retries: true, keepChecks: true, budget: budget{2, 0, 2, 1, 0, 0, 0}, fullBudget: budget{2, 1, 3, 2, 0, 0, 0}},
 	{name: "witness", envelopeCount: 1, terminalVersion: 9, budget: budget{1, 1, 1, 1, 0, 1, 0}, fullBudget: budget{1, 1, 2, 1, 0, 2, 0}},
 	{name: "reseed", envelopeCount: 1, terminalVersion: 9, budget: budget{1, 1, 1, 1, 0, 0, 1}, fullBudget: budget{1, 2, 2, 2, 0, 0, 1}},
 	{name: "express", envelopeCount: 1, terminalVersion: 9, expressCopies: true, budget: budget{1, 2, 1, 1, 0, 0, 1}, fullBudget: budget{1, 2, 2, 1, 1, 0, 1}},

@@ -28,6 +28,7 @@ const (
 	flagKeyed                               // carries the idempotency key of the retried action
 	flagWithdrawable                        // a Create that an attached site appended
 	flagWithdrawn                           // voided by the tie-break
+	flagChecked                             // a Detach that keeps its Creates because of an answer of the witness
 )
 
 type entry struct {
@@ -75,6 +76,9 @@ type site struct {
 	envelopes         [maxEnvelopeCount]envelope
 	expressPositions  [maxEnvelopeCount]uint8 // position in the peer's log of each express copy; 0 if none
 	lost              bool
+	// mayAbandonCreates is set from a Detach until the leader reveals whether it keeps its Creates.
+	mayAbandonCreates   bool
+	hasAbandonedCreates bool // applies to the open Detach
 }
 
 func (s *site) isDetached() bool { return s.detachPosition != 0 }

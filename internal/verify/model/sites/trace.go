@@ -12,6 +12,10 @@ func (m *model) DescribeAction(st *state, a action) string {
 		return fmt.Sprintf("%c ingests the lost group's entry at position %d", name, self.mirrorPosition)
 	case actionConfirm:
 		return fmt.Sprintf("%c accepts the confirmation of position %d", name, a.argument)
+	case actionStartKeepCheck:
+		return fmt.Sprintf("%c appends %s, and reveals no decision on its Creates", name, m.describeEntry(st, a.site, self.logLength))
+	case actionEndKeepCheck:
+		return fmt.Sprintf("%c %s", name, keepResultDescriptions[a.argument])
 	case actionExpireLeases:
 		return fmt.Sprintf("the leases that %c issued expire", name)
 	case actionRequestSolo:
