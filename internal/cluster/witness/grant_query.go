@@ -35,11 +35,11 @@ func (r *GrantQueryReply) getGrantState() failover.GrantState {
 	return failover.GrantState{
 		Granted: [2]uint64{r.State.GetGrantedA(), r.State.GetGrantedB()}, Takeover: [2]uint64{r.State.GetTakeoverA(), r.State.GetTakeoverB()},
 		BarredBy: [2]uint64{r.State.GetBarredByA(), r.State.GetBarredByB()},
-		Trust:    failover.Trust(min(r.Trust, uint32(failover.TrustConfirmed))), QueryNumber: r.QueryNumber,
+		Trust:    failover.Trust(min(r.Trust, uint32(failover.TrustConfirmed))), QueryNumber: r.QueryNumber, MayPeerSiteRun: r.MayPeerSiteRun,
 	}
 }
 
-// GetGrantState returns what QueryGrants would.
+// GetGrantState returns what QueryGrants would, except for MayPeerSiteRun.
 func (l *Ledger) GetGrantState(shard ids.Shard) failover.GrantState {
 	return l.newGrantQueryReply(shard).getGrantState()
 }
@@ -57,5 +57,7 @@ func answerGrantQuery(a *arbiter, request *transport.Request) ([]byte, error) {
 	if int(query.Shard) >= len(a.ledger.shards) {
 		return nil, fmt.Errorf("shard %d is not below the shard count %d", query.Shard, len(a.ledger.shards))
 	}
-	return a.ledger.newGrantQueryReply(ids.Shard(query.Shard)).MarshalVT()
+	reply := a.ledger.newGrantQueryReply(ids.Shard(query.Shard))
+	reply.MayPeerSiteRun = !a.presence.isGone(request.From.GetSite().GetPeer())
+	return reply.MarshalVT()
 }

@@ -478,9 +478,11 @@ type GrantQueryReply struct {
 	// A Trust.
 	Trust uint32 `protobuf:"varint,2,opt,name=trust,proto3" json:"trust,omitempty"`
 	// The number of the witness's current query.
-	QueryNumber   uint64 `protobuf:"varint,3,opt,name=query_number,json=queryNumber,proto3" json:"query_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueryNumber uint64 `protobuf:"varint,3,opt,name=query_number,json=queryNumber,proto3" json:"query_number,omitempty"`
+	// False if the peer of the sender's site is gone.
+	MayPeerSiteRun bool `protobuf:"varint,4,opt,name=may_peer_site_run,json=mayPeerSiteRun,proto3" json:"may_peer_site_run,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GrantQueryReply) Reset() {
@@ -532,6 +534,13 @@ func (x *GrantQueryReply) GetQueryNumber() uint64 {
 		return x.QueryNumber
 	}
 	return 0
+}
+
+func (x *GrantQueryReply) GetMayPeerSiteRun() bool {
+	if x != nil {
+		return x.MayPeerSiteRun
+	}
+	return false
 }
 
 type PresenceQuery struct {
@@ -1045,11 +1054,12 @@ const file_internal_cluster_witness_witness_proto_rawDesc = "" +
 	"\x0fwitness_counter\x18\x03 \x01(\x04R\x0ewitnessCounter\"\"\n" +
 	"\n" +
 	"GrantQuery\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x80\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xab\x01\n" +
 	"\x0fGrantQueryReply\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.serafin.witness.v1.ShardStateR\x05state\x12\x14\n" +
 	"\x05trust\x18\x02 \x01(\rR\x05trust\x12!\n" +
-	"\fquery_number\x18\x03 \x01(\x04R\vqueryNumber\"0\n" +
+	"\fquery_number\x18\x03 \x01(\x04R\vqueryNumber\x12)\n" +
+	"\x11may_peer_site_run\x18\x04 \x01(\bR\x0emayPeerSiteRun\"0\n" +
 	"\rPresenceQuery\x12\x1f\n" +
 	"\vfence_state\x18\x01 \x01(\rR\n" +
 	"fenceState\"\x90\x01\n" +

@@ -450,6 +450,16 @@ func (m *GrantQueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayPeerSiteRun {
+		i--
+		if m.MayPeerSiteRun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.QueryNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueryNumber))
 		i--
@@ -1067,6 +1077,9 @@ func (m *GrantQueryReply) SizeVT() (n int) {
 	}
 	if m.QueryNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueryNumber))
+	}
+	if m.MayPeerSiteRun {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2262,6 +2275,26 @@ func (m *GrantQueryReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayPeerSiteRun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayPeerSiteRun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,6 +68,8 @@ type GrantState struct {
 	Trust    Trust
 	// QueryNumber is that of the witness's current query.
 	QueryNumber uint64
+	// MayPeerSiteRun is false if the witness finds the caller's peer gone, as a takeover requires, or is of release 0.3.
+	MayPeerSiteRun bool
 }
 
 // CheckQueryNumber returns s without its trust if the shard has answered a later query. That witness may have granted since.

@@ -70,7 +70,7 @@ func TestOnlyATakeoverThatVoidsCreatesFreesAKeyInDoubt(t *testing.T) {
 		for _, kind := range test.markers {
 			l.protocol.AppendMarker(kind)
 		}
-		l.peer.isAbsent = true
+		l.peer.isAbsent, l.peer.goneTime = true, l.now
 		call, _ := newCreateCall(ids.SiteB)
 		l.handleCall(call, false, func(*Reply) {})
 		require.Equal(t, test.isFree, !l.operations.appendQueue[0].isDenial, name)

@@ -144,7 +144,12 @@ func (g *group) finishMerge() {
 }
 
 func (p *process) QueryGrants(done func(failover.GrantState, error)) {
-	callWitness(p.witness, p.site, func() *failover.GrantState { return new(p.witness.ledger.GetGrantState(0)) }, func(state *failover.GrantState) {
+	getState := func() *failover.GrantState {
+		state := p.witness.ledger.GetGrantState(0)
+		state.MayPeerSiteRun = p.now-p.witness.lastHeardTime[p.site.id.GetPeer()] <= witnessSilenceTimeout
+		return &state
+	}
+	callWitness(p.witness, p.site, getState, func(state *failover.GrantState) {
 		p.postTask(func() {
 			if state == nil {
 				done(failover.GrantState{}, errCallFailed)
