@@ -822,3 +822,10 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | PB7 | fixed | `TestReadDuringAPurgeReportsNoLostFile` | [fetch-revives-purged-file](bugs/fetch-revives-purged-file.md) |
 | PB8 | fixed | `TestFetchProvesAFileOnlyIfItStillExists` | [fetch-revives-purged-file](bugs/fetch-revives-purged-file.md) |
 | PK1 | open | `TestDiskReplacementDoesNotRenewTheGracePeriodOfAPurgedFile` | [repair-renews-grace-period](bugs/repair-renews-grace-period.md) |
+| PB9 | fixed | `TestMergeRestoresStepsWhoseFilesAreOnlyInTheArchive` | [merge-ignores-archive](bugs/merge-ignores-archive.md) |
+| PD6 | fixed | `TestRepeatsOfAWriteSucceedHoweverLongItsFilesTakeToCheck` | [slow-files-are-never-signed](bugs/slow-files-are-never-signed.md) |
+| PM1 | fixed | `TestFailedAnchorIsNotTrustedUntilItIsChecked` | [failed-stamp-is-overwritten](bugs/failed-stamp-is-overwritten.md) |
+| PM2 | fixed | `TestDeleteDuringAnEarlierBatchOfAHandoffStaysInEffect` | [handoff-uses-old-proof](bugs/handoff-uses-old-proof.md) |
+| PM3 | fixed | `TestSuspensionDoesNotEndTheGracePeriodOfTheCleanupTracker` | [cleanup-tracker-interruptions](bugs/cleanup-tracker-interruptions.md) |
+| PM4 | open | `TestFrequentRestartsDoNotHoldBackTheErasureReport` | [cleanup-tracker-interruptions](bugs/cleanup-tracker-interruptions.md) |
+| PA2 | fixed | `TestResumedSiteCreatesNoKeyInDoubtUnderItsOldTakeover`, `TestTakeoverFreesNoKeyWhileThePeerRunsAgain`, `TestKeyInDoubtNeedsAnAnswerOfTheWitnessThatFollowsItsArrival`, `TestKeyInDoubtIsFreeOnlyIfTheAbsentGroupCannotHaveAcceptedIt` | [resumed-site-trusts-old-takeover](bugs/resumed-site-trusts-old-takeover.md) |
