@@ -34,6 +34,8 @@ const (
 	ComparisonHeader = "Serafin-Backup-Comparison"
 	// UndecidedPurgeHeader asks for the steps of an envelope instead of 503 if its purge awaits a site that is gone.
 	UndecidedPurgeHeader = "Serafin-Backup-Undecided-Purge"
+	// VersionHeader has the highest cluster version that the backup program knows. Release 0.3 omits it.
+	VersionHeader = "Serafin-Backup-Cluster-Version"
 	// CreateOnlyParameter is the query parameter that asks for the final first step of an envelope instead of a fresh read.
 	CreateOnlyParameter = "create_only"
 	// SignatureParameter is the query parameter without which a Record that has no seal is not restored.

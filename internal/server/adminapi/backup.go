@@ -145,6 +145,12 @@ func (s *BackupServer) scanShard(writer http.ResponseWriter, request *http.Reque
 	if err != nil || proto.Unmarshal(encoded, scan) != nil || backupapi.ScanMode_name[int32(scan.Mode)] == "" {
 		return problem.Errorf(problem.InvalidRequest, "query parameter %s is not a ScanRequest in unpadded base64url", backupapi.ScanParameter)
 	}
+	// A program of an earlier release would store policies without the fields that it does not know.
+	programVersion, _ := strconv.Atoi(request.Header.Get(backupapi.VersionHeader)) // 0 without the header.
+	if version := s.GetClusterVersion(); version >= clusterversion.CorrectedRules && programVersion < int(version) {
+		return problem.Errorf(problem.InvalidTransition, "the cluster has version %d, which this backup program cannot store completely (header %s is %.20q); "+
+			"run `serafin backup` of the nodes' release", version, backupapi.VersionHeader, request.Header.Get(backupapi.VersionHeader))
+	}
 	page, err := s.Store.ScanShard(request.Context(), ids.Shard(id), scan)
 	if err != nil {
 		return err

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/backupapi"
 )
 
@@ -33,4 +35,15 @@ func TestBackupTimeIsNotAheadOfAnyLocation(t *testing.T) {
 		require.Equal(t, test.expectedTime.IsZero(), err != nil, name)
 		require.Equal(t, test.expectedTime, recordedTime, name)
 	}
+}
+
+func TestScanOfRelease03IsRefusedAtVersion6(t *testing.T) {
+	server := &BackupServer{
+		DescribeCluster:   func() backupapi.Cluster { return backupapi.Cluster{ShardCount: 1} },
+		GetClusterVersion: func() clusterversion.Version { return clusterversion.CorrectedRules },
+	}
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, backupapi.ShardsPath+"0", nil)
+	request.SetPathValue("shard", "0")
+	err := server.scanShard(httptest.NewRecorder(), request)
+	require.True(t, problem.HasCode(err, problem.InvalidTransition), err)
 }

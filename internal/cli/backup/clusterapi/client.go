@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/clock"
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/commanddeadline"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
@@ -194,6 +195,7 @@ func (c *Client) sendToNode(ctx context.Context, baseURL string, r request) (_ i
 		return nil, err
 	}
 	outgoing.Header.Set("Authorization", "Bearer "+c.token)
+	outgoing.Header.Set(backupapi.VersionHeader, fmt.Sprint(uint64(clusterversion.Current)))
 	if ctx.Value(comparisonKey{}) != nil {
 		outgoing.Header.Set(backupapi.ComparisonHeader, "true")
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,12 @@ type rootDeletion struct {
 func (r *Repository) RunRootDeletions(ctx context.Context, roots []ids.FileKey, deleteObjects func(context.Context) error) error {
 	if len(roots) == 0 {
 		return deleteObjects(ctx)
+	}
+	// Release 0.3 ignores the record, but refuses formatVersion.
+	if found, err := r.readDescriptor(ctx); err != nil {
+		return err
+	} else if found.Version < formatVersion {
+		return fmt.Errorf("shared files are not deleted while the repository has format version %d; run `serafin backup run` of this release first", found.Version)
 	}
 	objectKey := rootDeletionsPrefix + rand.Text()
 	if err := r.putJSON(ctx, objectKey, rootDeletion{time.Now().Add(checkpointPinLifetime), ids.JoinFileKeys(roots)}); err != nil {
