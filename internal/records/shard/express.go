@@ -172,6 +172,7 @@ func (x *expressReplicator) addExpressCopies(command *Command) func(*outcome) {
 		for _, stored := range proposed {
 			stored.reply(&Reply{})
 			x.evaluator.answerFromCopy(stored.copy)
+			x.peer.feed.observeExpressCopy(stored.copy)
 		}
 	}
 }

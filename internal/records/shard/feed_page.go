@@ -56,6 +56,10 @@ func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *
 	if p.ranges != p.reportedRanges {
 		p.addEvent(&FeedEvent{IsSkipped: true})
 	}
+	// The step of an express copy may have a two_site receipt, but gets its row only when the mirror reaches it.
+	if f.machine.header.ExpressPosition > f.protocol.MirrorPosition && !f.peer.isAbsent {
+		p.page.HasMore = true
+	}
 	return p.page, tentative
 }
 

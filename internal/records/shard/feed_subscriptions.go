@@ -128,20 +128,28 @@ func (f *feedServer) endSubscribedWatch(watch subscribedWatch) {
 
 // activateIdleWatches turns the idle watches that result may concern into ordinary ones.
 func (f *feedServer) activateIdleWatches(result *outcome) {
-	activateTenant := func(tenant ids.Tenant) {
-		for _, watch := range f.idleWatches[tenant] {
-			f.holdWatch(tenant, func(*Reply) { f.endSubscribedWatch(watch) })
-		}
-		delete(f.idleWatches, tenant)
-	}
 	for _, step := range result.writtenSteps {
-		activateTenant(step.tenant)
+		f.activateTenantWatches(step.tenant)
 	}
 	if result.hasRemovedSteps {
 		for tenant := range f.idleWatches {
-			activateTenant(tenant)
+			f.activateTenantWatches(tenant)
 		}
 	}
+}
+
+func (f *feedServer) activateTenantWatches(tenant ids.Tenant) {
+	for _, watch := range f.idleWatches[tenant] {
+		f.holdWatch(tenant, func(*Reply) { f.endSubscribedWatch(watch) })
+	}
+	delete(f.idleWatches, tenant)
+}
+
+// observeExpressCopy makes the tenant's long polls read the shard again, so that their has_more covers the copy.
+func (f *feedServer) observeExpressCopy(stored *ExpressCopy) {
+	tenant := ids.EnvelopeKey(stored.EnvelopeKey).GetTenant()
+	f.activateTenantWatches(tenant)
+	f.endWatches(tenant)
 }
 
 // advanceSubscriptions answers the waits that are due, and drops the subscriptions that no node awaits.
