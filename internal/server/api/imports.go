@@ -45,7 +45,7 @@ func checkReservedKey(request *envelope.Request) error {
 	return problem.Errorf(problem.InvalidRequest, "header Idempotency-Key is %q; the form import:SHA256 is reserved for the identities of imports", request.IdempotencyKey)
 }
 
-func (c *call) importEnvelope() error { return c.submitCreate(parseImport) }
+func (c *call) importEnvelope() error { return c.submitCreate(c.parsePastImport) }
 
 // explainReusedKey names the members from which the key of an import was derived.
 func explainReusedKey(request *envelope.Request, err error) error {
@@ -68,7 +68,7 @@ func (c *call) checkImport() error {
 	if err != nil {
 		return err
 	}
-	request, err := parseImport(data)
+	request, err := c.parsePastImport(data)
 	if err != nil {
 		return err
 	}

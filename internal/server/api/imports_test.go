@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/hex"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -41,7 +42,6 @@ func TestInvalidImportNamesItsMember(t *testing.T) {
 		{`2021-03-01T10:00:00+01:00`, `2021-03-01T10:00:00`, `expected an RFC 3339 time with a zone`},
 		{`2021-03-01T10:00:00+01:00`, `1970-01-01T00:00:00Z`, `created_at is "1970`},
 		{`2021-03-04`, `2021-02-04`, `before created_at 2021-03-01T09:00:00Z`},
-		{`2021-03-04T17:00:00Z`, time.Now().Add(time.Hour).Format(time.RFC3339), `in the future`},
 		{`2021-03-02`, `2021-03-05`, `parties[0].acted_at is 2021-03-05T08:00:00Z`},
 		{`"p2"`, `"p1"`, `a duplicate of parties[0].id`},
 		{`"title"`, `"expires_at"`, `expires_at is an unknown member`},
@@ -72,5 +72,35 @@ func TestImportFingerprintCoversEachStatement(t *testing.T) {
 		changed, err := parseImport(replaceInImport(t, test.old, test.replacement))
 		require.NoError(t, err)
 		require.Equal(t, test.isEquivalent, string(changed.Fingerprint) == string(original.Fingerprint), test.replacement)
+	}
+}
+
+func TestImportIsComparedWithTheAgreedTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		// Both are relative to the wall clock.
+		agreedOffset, endOffset time.Duration
+		isCertain               bool
+		expectedStatus          int
+	}{
+		"wall clock behind": {2 * time.Hour, time.Hour, true, http.StatusOK},
+		"wall clock ahead":  {-2 * time.Hour, -time.Hour, true, http.StatusBadRequest},
+		"future":            {0, time.Hour, true, http.StatusBadRequest},
+		"uncertain future":  {0, time.Hour, false, http.StatusServiceUnavailable},
+		"uncertain past":    {0, -time.Hour, false, http.StatusOK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.options.ReadLatestTime = func() (time.Time, bool) { return time.Now().Add(test.agreedOffset), test.isCertain }
+			f.startServer()
+			body := string(replaceInImport(t, `2021-03-04T17:00:00Z`, time.Now().Add(test.endOffset).Format(time.RFC3339)))
+			f.sendRequest(http.MethodPost, importDryRunPattern, body, nil).requireStatus(test.expectedStatus)
+			if test.expectedStatus == http.StatusOK {
+				test.expectedStatus = http.StatusCreated
+			}
+			response := f.sendRequest(http.MethodPost, importsPattern, body, nil)
+			if response.requireStatus(test.expectedStatus); test.expectedStatus == http.StatusBadRequest {
+				require.Contains(t, response.requireProblem(http.StatusBadRequest, problem.InvalidRequest).Detail, "in the future")
+			}
+		})
 	}
 }

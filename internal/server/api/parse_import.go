@@ -7,8 +7,28 @@ import (
 	"serafin.example/store/internal/domain/envelope"
 )
 
-// maxImportClockLead is how far the clock of the original system may be ahead of this node's.
+// maxImportClockLead is how far the clock of the original system may be ahead of the agreed time.
 const maxImportClockLead = 5 * time.Minute
+
+// parsePastImport is parseImport, and refuses an ended_at in the future. No other time of a valid import is later.
+func (c *call) parsePastImport(data []byte) (*envelope.Request, error) {
+	request, err := parseImport(data)
+	if err != nil {
+		return nil, err
+	}
+	latestTime, isCertain := time.Now(), true
+	if c.ReadLatestTime != nil {
+		latestTime, isCertain = c.ReadLatestTime()
+	}
+	switch endTime := time.UnixMicro(request.Import.EndedAtUnixMicro).UTC(); {
+	case endTime.Sub(latestTime) <= maxImportClockLead:
+		return request, nil
+	case !isCertain:
+		return nil, problem.Unavailablef(problem.ReasonTimeout, "ended_at is %q, which is after this site's time, but that time is uncertain", endTime.Format(time.RFC3339Nano)).WithNotApplied()
+	default:
+		return nil, problem.Permanentf(problem.InvalidRequest, "ended_at is %q, which is in the future", endTime.Format(time.RFC3339Nano))
+	}
+}
 
 // parseImport parses and validates the JSON of POST /v1/imports.
 func parseImport(data []byte) (*envelope.Request, error) {
@@ -55,18 +75,15 @@ func (d *decoder) readTerminalStatus() envelope.Status {
 	return status
 }
 
-// readPastTime returns 0 for null. A time that it has accepted stays acceptable, so a repeat succeeds.
+// readPastTime returns 0 for null. parsePastImport compares the time with the present.
 func (d *decoder) readPastTime() int64 {
 	if d.skipNull() {
 		return 0
 	}
 	text := d.readBytes()
 	instant, isValid := parseTime(string(text))
-	switch {
-	case !isValid || instant.UnixMicro() <= 0:
+	if !isValid || instant.UnixMicro() <= 0 {
 		d.rejectValue(problem.InvalidRequest, "is %.80q; expected an RFC 3339 time with a zone, after 1970-01-01T00:00:00Z, such as 2021-03-04T17:00:00Z", text)
-	case time.Until(instant) > maxImportClockLead:
-		d.rejectValue(problem.InvalidRequest, "is %.80q, which is in the future", text)
 	}
 	return instant.UnixMicro()
 }

@@ -69,7 +69,7 @@ func (n *node) addOperatorFeatures(options api.Options) api.Options {
 	})
 	options.Verifier, options.GetSealKeys, options.ObserveRequest = n.keys.GetVerifier(), n.keys.GetSealKeys, registry.ObserveRequest
 	options.RecordTenantName, options.Routes = n.tenants.RecordTenantName, append(options.Routes, adminapi.GetTenantRoute(n.tenants))
-	options.Links = n.getLinkOptions()
+	options.Links, options.ReadLatestTime = n.getLinkOptions(), n.clock.ReadLatestTime
 	options.CheckDisks, options.NodeName = n.checkShardDisks, n.process.Self.String()
 	options.Routes = append(slices.Concat(options.Routes, diagnosis.GetRoutes(), adminapi.GetMergeRoutes(n.merge)), n.keys.GetRoute(), n.getWitnessRoute(), registry.GetRoute(), diagnostics.NewStatusPageRoute())
 	options.Routes = append(options.Routes, adminapi.GetArchiveRoutes(n.archiver, n.process.Self.GetSite())...)
