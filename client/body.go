@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +25,9 @@ const maxPartHeaderSize = 144
 
 // blockedReadTimeout lets a canceled call return although its content, such as an idle pipe, blocks in Read.
 const blockedReadTimeout = time.Second
+
+// continueTimeout allows for a proxy that never sends the status 100.
+const continueTimeout = time.Second
 
 // segment is a part of a request body: literal bytes, then the content of file if it has any.
 type segment struct {
@@ -118,6 +124,30 @@ type requestStream struct {
 	isEnded atomic.Bool
 	// readSlot is full during a Read.
 	readSlot chan struct{}
+	// waitForContinue, unless nil, precedes each Read.
+	waitForContinue func() error
+}
+
+// expectContinue adds the field Expect to request. waitForContinue returns nil after the status 100 or continueTimeout.
+// The transport waits by itself only if it has an ExpectContinueTimeout.
+func expectContinue(request *http.Request) (_ *http.Request, waitForContinue func() error) {
+	ctx, continued := request.Context(), make(chan struct{})
+	reportContinue := sync.OnceFunc(func() { close(continued) })
+	request.Header.Set("Expect", "100-continue")
+	trace := &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+		if status == http.StatusContinue {
+			reportContinue()
+		}
+		return nil
+	}}
+	return request.WithContext(httptrace.WithClientTrace(ctx, trace)), sync.OnceValue(func() error {
+		select {
+		case <-continued:
+		case <-time.After(continueTimeout):
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	})
 }
 
 func newRequestStream(content io.Reader, watchdog *watchdog) *requestStream {
@@ -125,6 +155,11 @@ func newRequestStream(content io.Reader, watchdog *watchdog) *requestStream {
 }
 
 func (s *requestStream) Read(buffer []byte) (int, error) {
+	if s.waitForContinue != nil {
+		if err := s.waitForContinue(); err != nil {
+			return 0, err
+		}
+	}
 	s.readSlot <- struct{}{}
 	defer func() { <-s.readSlot }()
 	if s.isEnded.Load() {

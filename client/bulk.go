@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -158,6 +159,8 @@ func (s *bulkSend) readResults(response *http.Response) (err error) {
 	}
 	absentRows := s.absentRows[site]
 	earlierReceiptCount, earlierAbsentCount := len(s.singleSiteResults), len(absentRows)
+	// This attempt may create any row that it has requested.
+	maps.DeleteFunc(absentRows, func(rowIndex int, _ bool) bool { return s.rows.states[rowIndex] == rowRequested })
 	defer func() {
 		lacksMissingRows, hasNewReceipts := len(absentRows) == s.rows.missingCount, len(s.singleSiteResults) > earlierReceiptCount
 		if s.callbackErr != nil {

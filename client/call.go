@@ -50,6 +50,8 @@ type call struct {
 	getRange func() string
 	// canRetry may be nil, which means always.
 	canRetry func() bool
+	// expectsContinue delays the first read of a streamed body until the status 100, so that an earlier refusal leaves it unread.
+	expectsContinue bool
 	// isConclusive reports whether a retryable error answers the call. It may be nil.
 	isConclusive func(error) bool
 	// requiredMember, unless empty, names a member without which a JSON response does not confirm a write.
@@ -149,6 +151,9 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 	if call.body.openStream != nil {
 		stream = newRequestStream(call.body.openStream(), watchdog)
 		request.Body, request.ContentLength = stream, call.body.streamSize
+		if call.expectsContinue {
+			request, stream.waitForContinue = expectContinue(request)
+		}
 	}
 	defer func() {
 		watchdog.stop()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -12,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"serafin.example/store/internal/base/clock"
 )
 
 const (
@@ -93,12 +96,23 @@ func (c *Client) UploadFileForEnvelope(ctx context.Context, envelopeID string, f
 }
 
 // repeatAtOtherSites ignores failures, because upload has succeeded and a site that is down must not delay it.
+// After a 429 it waits for Retry-After, unless that ends after failoverPeriod.
 func (c *Client) repeatAtOtherSites(ctx context.Context, upload *call) {
-	firstSite := upload.site.pool
+	firstSite, startTime := upload.site.pool, time.Now()
 	for _, site := range c.sites {
 		var target *node
+		var err error
 		for attemptCount := 0; site != firstSite && attemptCount < len(site.nodes); attemptCount++ {
-			if target = site.selectHealthyNode(target); target == nil || !isRetryable(c.runAttempt(ctx, target, upload)) {
+			if target = site.selectHealthyNode(target); target == nil {
+				break
+			}
+			if problem, ok := errors.AsType[*Problem](err); ok && problem.Status == http.StatusTooManyRequests {
+				delay := cmp.Or(problem.RetryAfter, defaultRetryAfter)
+				if time.Since(startTime)+delay > min(c.retryTimeout, failoverPeriod) || clock.Sleep(ctx, delay) != nil {
+					break
+				}
+			}
+			if err = c.runAttempt(ctx, target, upload); !isRetryable(err) {
 				break
 			}
 		}
@@ -128,7 +142,7 @@ func (c *Client) sendUpload(ctx context.Context, envelopeID string, file File) (
 func (c *Client) UploadStream(ctx context.Context, content io.Reader) (FileReceipt, error) {
 	stream := &singleUseStream{content: content, hasher: sha256.New()}
 	receipt, err := sendForJSON[FileReceipt](ctx, c, &call{
-		method: http.MethodPost, path: filesPath, extraIdleTimeout: streamIdleTimeout, canRetry: stream.isUnread,
+		method: http.MethodPost, path: filesPath, extraIdleTimeout: streamIdleTimeout, canRetry: stream.isUnread, expectsContinue: true,
 		body: requestBody{contentType: "application/octet-stream", streamSize: -1, openStream: stream.open},
 	})
 	if err != nil {
