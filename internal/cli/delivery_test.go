@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -78,4 +79,16 @@ func TestCursorIsSavedOnlyAfterDelivery(t *testing.T) {
 		requireOutcome(socket, expectedErr)
 		require.NoError(t, socket.Close())
 	}
+}
+
+func TestFeedTextNamesTheDuplicate(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(response, `{"events": [{"envelope_id": "e1", "status": "sent"}, {"envelope_id": "e2", "status": "sent", "duplicate_of": "e1"}], "cursor": "next"}`)
+	}))
+	defer server.Close()
+	api, err := client.New(client.Options{Sites: []client.Site{{Name: "a", URLs: []string{server.URL}}}})
+	require.NoError(t, err)
+	var output strings.Builder
+	require.NoError(t, Session{NewPrinter(&output, io.Discard, false), api}.PrintFeed(t.Context(), FeedOptions{}))
+	require.Regexp(t, `^.* e1 .* sent\n.* e2 .* sent  duplicate of e1\n$`, output.String())
 }

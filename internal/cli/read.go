@@ -164,7 +164,11 @@ func (s Session) PrintFeed(ctx context.Context, options FeedOptions) error {
 	}
 	handlePage := func(page client.EventPage) error {
 		for _, event := range page.Events {
-			s.printResult(event, "%s  %s  version %d  %s  %s", formatTime(event.Time), event.EnvelopeID, event.Version, strings.TrimSpace(string(event.Type)+" "+event.PartyID), event.Status)
+			duplicateNote := ""
+			if event.DuplicateOf != "" {
+				duplicateNote = "  duplicate of " + event.DuplicateOf
+			}
+			s.printResult(event, "%s  %s  version %d  %s  %s%s", formatTime(event.Time), event.EnvelopeID, event.Version, strings.TrimSpace(string(event.Type)+" "+event.PartyID), event.Status, duplicateNote)
 		}
 		if err := s.flushResults(); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/domain/storeapi"
 	"serafin.example/store/test/prerequisite"
 	"serafin.example/store/test/testcluster"
 )
@@ -92,4 +94,27 @@ func TestHAProxyServesThroughUnreadyNodes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedCount, attemptCount.Load(), "a node that fails /readyz must finish its requests")
 	}
+}
+
+func TestHAProxyPassesTheLongestCursorOfTheDefaultShardCount(t *testing.T) {
+	t.Parallel()
+	const defaultShardCount = 256
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(server.Close)
+	urlsByName := map[string]string{}
+	for _, name := range []string{"a1", "a2", "a3", "b1", "b2", "b3"} {
+		urlsByName[name] = server.URL
+	}
+	transport := startHAProxyProcess(t, prerequisite.FindTool(t, "haproxy", "/usr/sbin/haproxy"), urlsByName)
+	url := "http://haproxy/v1/events?cursor=" + strings.Repeat("A", defaultShardCount*storeapi.MaxFeedCursorLengthPerShard)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	require.NoError(t, err)
+	var status int
+	require.Eventually(t, func() bool {
+		if response, err := transport.RoundTrip(request); err == nil {
+			status, _ = response.StatusCode, response.Body.Close()
+		}
+		return status != 0 && status != http.StatusServiceUnavailable
+	}, testcluster.Timeout, 20*time.Millisecond)
+	require.Equal(t, http.StatusOK, status)
 }

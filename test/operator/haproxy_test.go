@@ -32,6 +32,15 @@ func (f *fixture) startHAProxy(program string) *client.Client {
 }
 
 func startHAProxyForURLs(t *testing.T, program string, urlsByName map[string]string, token string) *client.Client {
+	balanced, err := client.New(client.Options{
+		Token: token, Sites: []client.Site{{Name: "a", URLs: []string{"http://haproxy"}}}, Transport: startHAProxyProcess(t, program, urlsByName),
+	})
+	require.NoError(t, err)
+	return balanced
+}
+
+// startHAProxyProcess returns a transport that sends every request to the process.
+func startHAProxyProcess(t *testing.T, program string, urlsByName map[string]string) *http.Transport {
 	directory, err := os.MkdirTemp("", "haproxy") // The path of a socket must be short.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
@@ -47,14 +56,9 @@ func startHAProxyForURLs(t *testing.T, program string, urlsByName map[string]str
 	process.Stderr = t.Output()
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() }) // The end of the test has killed it.
-	balanced, err := client.New(client.Options{
-		Token: token, Sites: []client.Site{{Name: "a", URLs: []string{"http://haproxy"}}},
-		Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "unix", socketPath)
-		}},
-	})
-	require.NoError(t, err)
-	return balanced
+	return &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", socketPath)
+	}}
 }
 
 // waitForServingNodes waits until a series of requests reaches all of expected and no other node.
