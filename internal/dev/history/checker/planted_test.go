@@ -226,6 +226,16 @@ var plantedBugs = map[string][]historyCase{
 			b.applyWrite("a", testID, b.newReplacement("p2", create))
 			b.readEnvelope("a")
 		}},
+		{"shown copy replaced twice", func(b *builder, create *operation) {
+			view, first, second := b.newRequest(client.StepView, "p1"), b.newReplacement("p1", create), b.newReplacement("p2", create)
+			shown := history.NewFile(16)
+			view.Files, view.IsMultipart = []history.File{create.Request.Files[0], shown}, true
+			first.Files, first.Replaces, second.Replaces = append(first.Files, shown), shown.Hash, shown.Hash
+			for _, request := range []*history.Request{view, first, second} {
+				b.applyWrite("a", testID, request)
+			}
+			b.readEnvelope("a")
+		}},
 		{"file replaced after a signature of the shown copy", func(b *builder, create *operation) {
 			b.signShownCopy(create)
 			b.applyWrite("a", testID, b.newReplacement("p2", create))

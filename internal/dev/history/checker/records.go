@@ -134,6 +134,7 @@ func checkFixedSeals(x *index, report reportFunc) {
 
 func checkStepsMatchRequests(x *index, report reportFunc) {
 	for _, e := range x.envelopes {
+		checkSignatureChain(e, report)
 		for _, step := range e.steps {
 			if step.Type == client.StepExpire {
 				continue // checkExpiry judges it.
