@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/domain/custody"
@@ -181,13 +182,18 @@ func (s *Service) refreshIfDue(tenant ids.Tenant, cached *cachedQuota, now time.
 	if age < interval && !needsRetry || s.options.CheckServing() != nil {
 		return
 	}
-	if cached.refreshTime.IsZero() && cached.status.QuotaRevision < cached.minRevision {
+	minRevision := cached.minRevision
+	switch {
+	case cached.refreshTime.IsZero() && cached.status.QuotaRevision < minRevision:
 		cached.waitDeadline, cached.obsoleteDeadline = now.Add(maxNewQuotaWait), now.Add(maxObsoleteTime)
-	} else if cached.refreshTime.IsZero() || cached.mayHaveQuota() && age >= 2*interval {
+	case cached.refreshTime.IsZero() && !s.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules):
+		// No round delivers a notice that this node missed before its start. Revision 1 makes the meter read a cached absence of a quota again.
+		cached.waitDeadline, minRevision = now.Add(maxNewQuotaWait), max(minRevision, 1)
+	case cached.refreshTime.IsZero() || cached.mayHaveQuota() && age >= 2*interval:
 		cached.waitDeadline = now.Add(maxRefreshWait)
 	}
 	cached.isStatusOld = cached.isStatusOld || age >= 2*interval && now.Sub(cached.refreshEndTime) >= interval
-	request, refreshed := quotaRequest{Tenant: tenant, MinRevision: cached.minRevision, Uploads: slices.Collect(maps.Values(cached.unreportedUploads))}, make(chan struct{})
+	request, refreshed := quotaRequest{Tenant: tenant, MinRevision: minRevision, Uploads: slices.Collect(maps.Values(cached.unreportedUploads))}, make(chan struct{})
 	cached.refreshTime, cached.refreshed, cached.unreportedUploads = now, refreshed, nil
 	go func() {
 		defer close(refreshed)
