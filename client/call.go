@@ -187,6 +187,10 @@ func (c *Client) runAttempt(parent context.Context, target *node, call *call) (e
 		return reportNetworkError(parent, ctx, target, err)
 	}
 	defer response.Body.Close()
+	if call.expectsContinue && response.StatusCode >= http.StatusMultipleChoices {
+		// On HTTP/2, Close waits for the Read that awaits the status 100.
+		defer cancel(nil)
+	}
 	target.recordResponse(response.StatusCode)
 	target.recordName(response.Header)
 	call.site.answeringName = strings.TrimRight(response.Header.Get(nodeHeaderName), "0123456789")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -66,4 +67,17 @@ func TestUploadStreamLeavesAStoppingNode(t *testing.T) {
 		require.NoError(t, err, name)
 		require.NotEmpty(t, a1.getRequests(), name)
 	}
+}
+
+func TestRefusalOverHTTP2LeavesTheStreamUnread(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writeProblem(writer, http.StatusUnauthorized, CodeUnauthenticated)
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	content := strings.NewReader("content")
+	_, err := newTestClient(t, Options{Transport: server.Client().Transport}, []string{server.URL}).UploadStream(t.Context(), content)
+	require.True(t, HasCode(err, CodeUnauthenticated), err)
+	require.EqualValues(t, content.Size(), content.Len())
 }
