@@ -72,3 +72,35 @@ func TestHTTP2RefusalEndsIfTheClientStopsItsBody(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "refused", string(text))
 }
+
+// pacedReader delivers chunkLength bytes per interval.
+type pacedReader struct {
+	reader      io.Reader
+	chunkLength int
+	interval    time.Duration
+}
+
+func (r pacedReader) Read(buffer []byte) (int, error) {
+	time.Sleep(r.interval)
+	return r.reader.Read(buffer[:min(len(buffer), r.chunkLength)])
+}
+
+func TestHTTP2DiscardsASteadyBodyButNoTrickle(t *testing.T) {
+	t.Parallel()
+	const bodyTimeout, chunkCount = 16 * time.Second, 1800
+	for chunkLength, isDiscarded := range map[int]bool{1: false, 8 << 10: true} {
+		t.Run(strconv.Itoa(chunkLength), func(t *testing.T) {
+			t.Parallel()
+			options := newOptions(func(exchange Exchange) { exchange.WriteHeader(http.StatusOK, UnknownLength) })
+			options.BodyTimeout = bodyTimeout
+			client, baseURL := startHTTP2Server(t, options)
+			body := &countingReader{reader: pacedReader{bytes.NewReader(make([]byte, chunkCount*chunkLength)), chunkLength, 10 * time.Millisecond}}
+			response, err := client.Post(baseURL, "", body)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			_, err = io.ReadAll(response.Body)
+			require.NoError(t, err)
+			require.Equal(t, isDiscarded, body.byteCount.Load() == int64(chunkCount*chunkLength))
+		})
+	}
+}

@@ -25,6 +25,9 @@ const (
 // discardPauseDivisor shortens Options.BodyTimeout for a discarded body. A client that stops its body on an error, as Go's does, waits for the end of the stream.
 const discardPauseDivisor = 8
 
+// minDiscardRate is in bytes per second. It keeps a client without a token from holding a stream by a trickle.
+const minDiscardRate = 16 << 10
+
 // http2Server passes connections that have negotiated HTTP/2 to net/http, for which it is the net.Listener.
 type http2Server struct {
 	server   *http.Server
@@ -158,7 +161,7 @@ func (e *http2Exchange) ReadBody(buffer []byte) (int, error) {
 	return length, err
 }
 
-// discardBody sends the response, and then takes the rest of the body under the limits of HTTP/1. net/http resets a
+// discardBody sends the response, and then takes the rest of the body while it arrives. net/http resets a
 // stream whose body is unfinished, on which Java's HttpClient waits forever and curl drops the response.
 func (e *http2Exchange) discardBody() {
 	if e.readErr != nil || e.readLength == e.request.ContentLength || e.Flush() != nil {
@@ -170,7 +173,9 @@ func (e *http2Exchange) discardBody() {
 			return 0, os.ErrDeadlineExceeded
 		}
 		_ = e.controller.SetReadDeadline(time.Now().Add(e.options.BodyTimeout / discardPauseDivisor)) // Read reports a closed stream.
-		return e.request.Body.Read(buffer)
+		length, err := e.request.Body.Read(buffer)
+		endTime = endTime.Add(time.Duration(length) * time.Second / minDiscardRate)
+		return length, err
 	}))
 }
 

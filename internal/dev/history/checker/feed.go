@@ -50,7 +50,7 @@ func checkFeed(x *index, report reportFunc) {
 }
 
 // checkDuplicateReports demands duplicate_of in each complete chain that has two envelopes of one key, unless one may be purged or lost.
-// The first create must not have it.
+// One of the creates must lack it.
 func (x *index) checkDuplicateReports(chainEnds []*operation, report reportFunc) {
 	for key, envelopeIDs := range x.groupEnvelopesByKey() {
 		if key.key == "" || len(envelopeIDs) < 2 {
