@@ -29,12 +29,12 @@ const (
 	minSyncDuration = 300 * time.Microsecond
 )
 
-// disk is the file system of one run of a process. Only syncs of the commit log and probes take time: other
+// disk is the file system of one run of a process. Only syncs of the commit log, probes and reads of packs take time: other
 // I/O runs under a sync.Mutex, where a sleep would stop the virtual clock.
 type disk struct {
 	*vfs.MemFS
-	// extraSyncDuration is a time.Duration.
-	extraSyncDuration atomic.Int64
+	// extraSyncDuration and packReadDuration are of type time.Duration.
+	extraSyncDuration, packReadDuration atomic.Int64
 	// usedBytes is set by a fault. Writes do not change it.
 	usedBytes atomic.Uint64
 	// cloneMutex excludes CrashClone from Link and ReuseForWrite, which take its read lock twice and so would deadlock.
@@ -64,6 +64,26 @@ func (d *disk) Create(filePath string, category vfs.DiskWriteCategory) (vfs.File
 		file = &commitLog{File: file, disk: d}
 	}
 	return file, err
+}
+
+func (d *disk) Open(filePath string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.MemFS.Open(filePath, options...)
+	if err == nil && path.Ext(filePath) == ".pack" {
+		file = packFile{file, d}
+	}
+	return file, err
+}
+
+type packFile struct {
+	vfs.File
+	disk *disk
+}
+
+func (f packFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if duration := time.Duration(f.disk.packReadDuration.Load()); duration > 0 {
+		time.Sleep(duration)
+	}
+	return f.File.ReadAt(buffer, offset)
 }
 
 func (d *disk) waitForSync() {

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"time"
 
 	"serafin.example/store/test/memnet"
 )
@@ -24,6 +25,14 @@ func (c *Cluster) limitInterfaces(target string, arguments []string) error {
 	}
 	return c.changeMachines(target, func(m *machine) error {
 		m.process.host.SetLimits(limits)
+		return nil
+	})
+}
+
+// SetPackReadDuration delays each read of a file's bytes on the machines of target, until their processes end.
+func (c *Cluster) SetPackReadDuration(target string, duration time.Duration) error {
+	return c.changeMachines(target, func(m *machine) error {
+		m.disk.packReadDuration.Store(int64(duration))
 		return nil
 	})
 }

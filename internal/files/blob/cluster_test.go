@@ -400,7 +400,7 @@ func (c *testCluster) requireDownloads(node *testNode, files ...testFile) {
 
 func startEnsure(node *testNode, isExpected bool, files ...testFile) <-chan error {
 	results := make(chan error, 1)
-	node.Resolver.Ensure(getInfos(files...), isExpected, func(err error) { results <- err })
+	node.Resolver.Ensure(getInfos(files...), isExpected, ids.AnonymousCheck, func(err error) { results <- err })
 	return results
 }
 

@@ -142,8 +142,8 @@ type lookup struct {
 	forbidsReuse bool
 	// checkID needs cluster version 6, unless it is ids.AnonymousCheck.
 	checkID ids.Check
-	// readTime extends the timeout of the call, and is not sent.
-	readTime time.Duration
+	// readTime and checkTimeout extend the timeout of the call, and are not sent.
+	readTime, checkTimeout time.Duration
 	stamp
 	// waitMilliseconds is the time for which a modePin lookup waits for files that have not arrived.
 	waitMilliseconds uint16

@@ -62,8 +62,8 @@ type Files interface {
 	// GetPinEpoch returns the cleanup epoch, from 1, at or after which later calls pin files.
 	GetPinEpoch() uint64
 	// EnsureFiles makes files durable and pinned at this site. isExpected means that they are probably in flight.
-	// A *service.LostFilesError means that it has done so for all other files.
-	EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error))
+	// A *service.LostFilesError means that it has done so for all other files. checkID is that of VerifyFiles, or ids.AnonymousCheck.
+	EnsureFiles(files []ids.FileInfo, isExpected bool, checkID ids.Check, done func(error))
 	// PinFiles is EnsureFiles without a check of the bytes.
 	PinFiles(files []ids.FileInfo, done func(error))
 	// PrefetchPins lets an EnsureFiles that follows soon find files without a lookup.

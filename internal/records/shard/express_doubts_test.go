@@ -26,9 +26,9 @@ func (g *doubtingGroup) HasDoubtfulFiles() bool { return g.hasSuspectFiles }
 
 func (g *doubtingGroup) IsFileDoubtful(ids.FileInfo) bool { return g.hasSuspectFiles }
 
-func (g *doubtingGroup) EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error)) {
+func (g *doubtingGroup) EnsureFiles(files []ids.FileInfo, isExpected bool, checkID ids.Check, done func(error)) {
 	g.ensuredFiles = append(g.ensuredFiles, files...)
-	g.instantGroup.EnsureFiles(files, isExpected, done)
+	g.instantGroup.EnsureFiles(files, isExpected, checkID, done)
 }
 
 func TestReceiptOfAMirroredBacklogStepCoversDoubtfulEarlierFiles(t *testing.T) {

@@ -33,7 +33,7 @@ func (c *fileChecks) checkBeforeAppend(e *operationEvaluator, o *operation, targ
 		if c.startVerification(e, o, files, done) {
 			done(nil)
 		}
-		e.environment.EnsureFiles(files, false, done)
+		e.environment.EnsureFiles(files, false, o.Request.ComputeCheckID(o.key), done)
 		return false
 	}
 	files := c.findFilesToVerify(e, o, o.key, target.steps)

@@ -22,7 +22,7 @@ func (g *pinningGroup) GetPinEpoch() uint64 { return g.epoch }
 
 func (*pinningGroup) DrainFiles([]ids.FileInfo, storeapi.Bases, func([]storeapi.DrainFailure)) {}
 
-func (g *pinningGroup) EnsureFiles(files []ids.FileInfo, _ bool, done func(error)) {
+func (g *pinningGroup) EnsureFiles(files []ids.FileInfo, _ bool, _ ids.Check, done func(error)) {
 	g.pinEpochs = append(g.pinEpochs, g.epoch)
 	g.postEvent(func() { done(g.afterPin(files)) })
 }

@@ -173,16 +173,16 @@ func (g *instantGroup) CallPeer(call *Call, _ time.Duration, done func(*Reply, e
 func (*instantGroup) PrefetchPins([]ids.FileInfo) {}
 
 func (g *instantGroup) PushFiles(files []ids.FileInfo, done func(error)) {
-	g.EnsureFiles(files, false, done)
+	g.EnsureFiles(files, false, ids.AnonymousCheck, done)
 }
 
 func (*instantGroup) FindConfirmedUploads([]ids.FileInfo, func()) {}
 
 func (g *instantGroup) PinFiles(files []ids.FileInfo, done func(error)) {
-	g.EnsureFiles(files, false, done)
+	g.EnsureFiles(files, false, ids.AnonymousCheck, done)
 }
 
-func (g *instantGroup) EnsureFiles(_ []ids.FileInfo, isInFlight bool, done func(error)) {
+func (g *instantGroup) EnsureFiles(_ []ids.FileInfo, isInFlight bool, _ ids.Check, done func(error)) {
 	if isInFlight && g.defersGates {
 		g.deferredGates = append(g.deferredGates, done)
 		return
@@ -198,7 +198,7 @@ func (*instantGroup) GetRestartEpoch() uint64       { return 0 }
 func (*instantGroup) IsRecoveryRequested() bool     { return false }
 func (*instantGroup) IsPeerDeclaredDestroyed() bool { return false }
 func (g *instantGroup) VerifyFiles(files []ids.FileInfo, _ ids.Check, done func(error)) {
-	g.EnsureFiles(files, false, done)
+	g.EnsureFiles(files, false, ids.AnonymousCheck, done)
 }
 
 func (g *instantGroup) ConfirmState(done func()) {

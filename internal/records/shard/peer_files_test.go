@@ -14,9 +14,9 @@ type expectationRecorder struct {
 	expectations []bool
 }
 
-func (r *expectationRecorder) EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error)) {
+func (r *expectationRecorder) EnsureFiles(files []ids.FileInfo, isExpected bool, checkID ids.Check, done func(error)) {
 	r.expectations = append(r.expectations, isExpected)
-	r.Environment.EnsureFiles(files, isExpected, done)
+	r.Environment.EnsureFiles(files, isExpected, checkID, done)
 }
 
 func TestPeerFetchesANamedFileWithoutWaitingForItsArrival(t *testing.T) {

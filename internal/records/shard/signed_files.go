@@ -56,7 +56,7 @@ func (c *fileChecks) startPeerCheck(e *operationEvaluator, o *operation, key ids
 
 // ensureCheckedFiles is EnsureFiles for an Express. That may rely on another write's check of a large file, so it verifies those again for a signature.
 func (x *expressReplicator) ensureCheckedFiles(files []ids.FileInfo, request *Express, done func(error)) {
-	x.environment.EnsureFiles(files, !request.FetchesImmediately, func(err error) {
+	x.environment.EnsureFiles(files, !request.FetchesImmediately, ids.Check(request.CheckId), func(err error) {
 		if err != nil || request.CheckId == 0 || x.isStopped || !slices.ContainsFunc(files, isLargeFile) {
 			done(err)
 			return

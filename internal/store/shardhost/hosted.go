@@ -185,8 +185,8 @@ func (r *hostedReplica) IsFenced() bool {
 
 func (r *hostedReplica) GetPinEpoch() uint64 { return r.host.options.GetMap().GetEpoch() }
 
-func (r *hostedReplica) EnsureFiles(files []ids.FileInfo, isExpected bool, done func(error)) {
-	r.host.options.Files.Resolver.Ensure(files, isExpected, func(err error) { r.runTask(func() { done(err) }) })
+func (r *hostedReplica) EnsureFiles(files []ids.FileInfo, isExpected bool, checkID ids.Check, done func(error)) {
+	r.host.options.Files.Resolver.Ensure(files, isExpected, checkID, func(err error) { r.runTask(func() { done(err) }) })
 }
 
 // runInBackground runs a blocking file operation on its own goroutine, and the function that it returns on the group's.

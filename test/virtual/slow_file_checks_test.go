@@ -1,0 +1,58 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/client"
+	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/internal/dev/history/workload"
+	"serafin.example/store/test/scenario"
+)
+
+func TestRepeatsOfAWriteSucceedHoweverLongItsFilesTakeToCheck(t *testing.T) {
+	for name, test := range map[string]struct {
+		fileCount, fileSize int
+		readDuration        time.Duration
+	}{
+		"small files that outlast the timeout": {200, 40 << 10, 40 * time.Millisecond},
+		"large files that outlast a minute":    {40, 2 << 20, 850 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+				create := s.Recorder.NewRequest(client.StepCreate)
+				create.Parties, create.IsMultipart = workload.NewParties(2), true
+				for range test.fileCount {
+					create.Files = append(create.Files, history.NewFile(test.fileSize))
+				}
+				envelopeID := s.WaitForSuccess("a", s.NewWrite("", create)).EnvelopeID
+				time.Sleep(5 * time.Second)
+				for _, site := range history.Sites {
+					require.NoError(t, s.Virtual.SetPackReadDuration(site, test.readDuration))
+				}
+				repeatWrite := func(site, envelopeID string, request *history.Request) {
+					attempt, startTime := s.NewWrite(envelopeID, request), time.Now()
+					answer := s.SendOnce(site, attempt)
+					for ; !answer.IsSuccess(); answer = s.SendOnce(site, attempt) {
+						require.Less(t, time.Since(startTime), 5*time.Minute, "the write at site %s has no receipt: %s", site, answer)
+						time.Sleep(2 * time.Second)
+					}
+					require.Equal(t, client.TwoSite, answer.Durability)
+				}
+				// The signature at site b is forwarded, and seals the envelope.
+				for index, site := range history.Sites {
+					signature := s.Recorder.NewRequest(client.StepSign)
+					signature.PartyID = create.Parties[index].ID
+					repeatWrite(site, envelopeID, signature)
+				}
+				if test.fileSize <= 1<<20 { // The reads of the large files would take seconds of real time.
+					reference := s.Recorder.NewRequest(client.StepCreate)
+					reference.Parties, reference.Files = create.Parties, create.Files
+					repeatWrite("a", "", reference)
+				}
+			}, useOneShard)
+		})
+	}
+}
