@@ -17,4 +17,4 @@ A check that starts before the request is parsed has no id yet. It reuses nothin
 **Rejected on paper.** Reusing only the checks of a lookup that timed out: a seal has three checks in series, each of which can finish while their sum does not. The request id: it is random without an idempotency key.
 
 **Open.** The gate of the other site belongs to no request, and still reuses any check. So a step that is no signature and names such a file can be `two_site` for 60 s after all copies at the other site have rotted, while those at the receiving site are intact.
-A gate that reads each file again would hold up its shard's log for that time, and a call before each such step would add a round trip. `TestGateBeyondItsBudgetFindsRecentDamage` is allowed to fail.
+The fix of [PD6](slow-files-are-never-signed.md) keeps the check ids, and says why. A gate that reads each file again would hold up its shard's log for that time, and a call before each such step would add a round trip. `TestGateBeyondItsBudgetFindsRecentDamage` is allowed to fail.

@@ -106,17 +106,7 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 	if err != nil {
 		return err
 	}
-	if selected, err = r.handOffUnprovenFiles(ctx, state.replicas, selected); err != nil {
-		return err
-	}
-	for _, batch := range splitBatches(selected) {
-		// The next round finds the files that failed.
-		err = r.runThrottled(ctx, func() error {
-			r.backlog.copyBatchToSite(ctx, batch, r.pullFromSelf)
-			return nil
-		})
-	}
-	if err != nil || len(missing) == 0 {
+	if err := r.handOffFiles(ctx, state.replicas, selected); err != nil || len(missing) == 0 {
 		return err
 	}
 	// With a short grace period, cleanup can delete the new copies before the next round.
@@ -124,6 +114,23 @@ func (r *Repairer) handOffGroup(ctx context.Context, group ids.FileGroup, state 
 		state.files, state.confirmationTime = files, time.Now()
 	}
 	return err
+}
+
+// handOffFiles asks for the proofs of each batch directly before its writes, because cleanup goes on during the earlier batches.
+func (r *Repairer) handOffFiles(ctx context.Context, replicas []ids.NodeID, files []ids.FileInfo) error {
+	for _, batch := range splitBatches(files) {
+		err := r.runThrottled(ctx, func() error {
+			proven, err := r.handOffUnprovenFiles(ctx, replicas, batch)
+			if len(proven) > 0 {
+				r.backlog.copyBatchToSite(ctx, proven, r.pullFromSelf) // The next round finds the files that failed.
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // selectCollectedMisplacedFiles takes files that were seen on all replicas, and returns those that cleanup has since deleted on all of

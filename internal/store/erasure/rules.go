@@ -88,21 +88,21 @@ type cleanupTracker struct {
 	cleanedBefore time.Time
 
 	startTime time.Time
-	// graceEndTime is zero until the first round has ended.
+	// graceEndTime is zero until the first round has ended. It is a time of the store's clock, by which a pass exempts recent uploads, and which stops while the machine is suspended.
 	graceEndTime time.Time
 	// awaitedRoundCount is 0 during the grace period.
 	awaitedRoundCount uint64
 }
 
 // observeRounds calls isSiteSettled only after the second round.
-func (t *cleanupTracker) observeRounds(now time.Time, roundCount uint64, gracePeriod time.Duration, isSiteSettled func() bool) {
+func (t *cleanupTracker) observeRounds(now, storeTime time.Time, roundCount uint64, gracePeriod time.Duration, isSiteSettled func() bool) {
 	switch {
 	// A recovered site map may count from an earlier value, and the time may have been set back.
 	case t.startTime.IsZero() || roundCount+roundsPerWait < t.awaitedRoundCount || now.Before(t.startTime):
 		*t = cleanupTracker{cleanedBefore: t.cleanedBefore, startTime: now, awaitedRoundCount: roundCount + roundsPerWait}
-	case roundCount < t.awaitedRoundCount || now.Before(t.graceEndTime):
+	case roundCount < t.awaitedRoundCount || storeTime.Before(t.graceEndTime):
 	case t.graceEndTime.IsZero():
-		t.graceEndTime, t.awaitedRoundCount = now.Add(gracePeriod), 0
+		t.graceEndTime, t.awaitedRoundCount = storeTime.Add(gracePeriod), 0
 	case t.awaitedRoundCount == 0:
 		t.awaitedRoundCount = roundCount + roundsPerWait
 	case isSiteSettled():

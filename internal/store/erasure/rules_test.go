@@ -42,10 +42,23 @@ func TestCleanupCountsOnlyAfterWholeRoundsAroundTheGracePeriod(t *testing.T) {
 		roundCount uint64
 		isSettled  bool
 	}{{0, 5, true}, {5, 6, true}, {6, 7, true}, {6, 20, true}, {7, 30, true}, {8, 31, true}, {9, 32, false}} {
-		tracker.observeRounds(getDay(step.day), step.roundCount, day, func() bool { return step.isSettled })
+		tracker.observeRounds(getDay(step.day), getDay(step.day), step.roundCount, day, func() bool { return step.isSettled })
 		require.Zero(t, tracker.cleanedBefore, "step %d", index)
 	}
-	tracker.observeRounds(getDay(10), 32, day, func() bool { return true })
+	tracker.observeRounds(getDay(10), getDay(10), 32, day, func() bool { return true })
+	require.Equal(t, getDay(0), tracker.cleanedBefore)
+}
+
+func TestSuspensionDoesNotEndTheGracePeriodOfTheCleanupTracker(t *testing.T) {
+	var tracker cleanupTracker
+	observeRounds := func(storeDay, firstDay int) {
+		for dayIndex := firstDay; dayIndex < firstDay+5; dayIndex++ {
+			tracker.observeRounds(getDay(dayIndex), getDay(storeDay), uint64(10*dayIndex), day, func() bool { return true })
+		}
+	}
+	observeRounds(0, 0)
+	require.Zero(t, tracker.cleanedBefore, "an upload of day 0 is still recent by the store's clock")
+	observeRounds(1, 5)
 	require.Equal(t, getDay(0), tracker.cleanedBefore)
 }
 

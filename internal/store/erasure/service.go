@@ -135,7 +135,7 @@ func (s *Service) Run(ctx context.Context) {
 	for s.waitForCheck(ctx) {
 		// A watermark by a wrong time would cover later purges.
 		if now, isCertain := s.options.ReadTime(); isCertain {
-			tracker.observeRounds(now, s.options.SiteMap.GetMap().GetCleanupRoundCount(), s.options.GracePeriod, func() bool { return s.options.IsSiteSettled(ctx) })
+			tracker.observeRounds(now, s.options.OverdueFiles.GetStoreTime(), s.options.SiteMap.GetMap().GetCleanupRoundCount(), s.options.GracePeriod, func() bool { return s.options.IsSiteSettled(ctx) })
 		}
 		s.mutex.Lock()
 		s.cleanedBefore = tracker.cleanedBefore
