@@ -284,7 +284,9 @@ func (p *process) EnsureFiles(files []ids.FileInfo, _ bool, _ ids.Check, done fu
 	p.site.files.fetchFiles(files, p.pinEpoch, func(failed []ids.FileInfo) { p.postTask(func() { done(newFileError(failed)) }) })
 }
 
-func (p *process) PinFiles(files []ids.FileInfo, done func(error)) { p.EnsureFiles(files, false, ids.AnonymousCheck, done) }
+func (p *process) PinFiles(files []ids.FileInfo, done func(error)) {
+	p.EnsureFiles(files, false, ids.AnonymousCheck, done)
+}
 
 func (p *process) PushFiles(files []ids.FileInfo, done func(error)) {
 	p.site.getPeer().files.fetchFiles(files, 0, func(failed []ids.FileInfo) { p.postTask(func() { done(newFileError(failed)) }) })
