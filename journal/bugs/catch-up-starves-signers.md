@@ -8,7 +8,31 @@
 The other is a burst in the first seconds. The gate fetches the files of the steps that were in flight at the outage, and each open envelope needs its earlier files for its next `two_site` receipt.
 In the tester's script the returning site received about 8 MB of fetches and, by an estimate from its counters, 11 MB of pushes in 2.5 s, while live traffic left 5 MB/s. The paced backlog took under 1 MB.
 
-**Open.** With JF6's rules the script's longest wait was 4.6 s, against 6.7 s without (one run each, a busy machine). These were tried in virtual time, with three runs each, and not kept:
+A build that logged each push, each fetch and the limiters showed what made that burst last for 10 s:
+
+| Cause | Fix |
+| --- | --- |
+| An express copy and the push of its files began together. Site b waited 150 ms for the queued push, and then fetched the file: 19 of 45 pushed files crossed twice. | Owed files of over 64 KiB cross before the express copy, as they do before the append of an attached shard. |
+| A request kept its link permit while its step waited for another node's pushes. A node's limit was one file, so its uploads stopped for up to 0.8 s. | The permit ends when the other site has the request's files. |
+| The uploads' queue grew behind the pushes, which counted as overload for 10 s. Each 429 cost 1 to 2 s, and the repeats got 429 again. | A queue is no sign of overload for its first 5 s while pushes amount to a fifth of the uploads. A wait of 2 s still gives 429. |
+| While uploads queued, a node pushed one file at a time. So a signature waited for its upload, and then 2 s for its pushes. | During such a burst, pushes keep their own window. |
+
+Longest wait after the return in s, on processes that shared four cores with other work. The runs with a star had an outage of 12 or 15 s.
+
+| Build | Wait | 429 |
+| --- | --- | --- |
+| Before | 7.5, 7.2 | On all three nodes |
+| The second fix | 7.7* | On all three nodes |
+| The first three | 3.4*, 3.5*, 2.7*, 6.2* | In the last run |
+| All four | 1.9, 1.9 | None |
+
+**Tests.** `TestExpressCopyFollowsThePushOfLargeFiles`, `TestLinkPermitEndsWhenThePeerHasTheFilesOfItsRequest` and `TestQueueThatGrowsBehindABurstOfPushesIsNoOverload`.
+
+**Cost.** While its shard is detached, an envelope's first step with large owed files takes a round trip more. An overload that begins during a burst of pushes is refused early only after 5 s. Not measured on separate machines.
+
+**Open.** The files that signers need still take about 2 s to cross, if live files take half of the link. Delaying the gate's fetches for the steps in flight at the outage showed no gain: 2.5 s against 2.0, one run each.
+
+**Failed attempts.** In virtual time, with three runs each:
 
 | Attempt | Longest wait |
 | --- | --- |
@@ -21,4 +45,4 @@ A variant without any early refusal on the link had 2.6 and 5.7 s. None met the 
 
 The pushes cannot yield, because the only alternative is a `single_site` receipt.
 
-**Test**, allowed to fail. `TestCatchUpDoesNotStarveLiveRequests` caps the returning site's network in virtual time, and allows 0.5 s beyond the usual wait.
+**Test of what stays open**, allowed to fail. `TestCatchUpDoesNotStarveLiveRequests` caps the returning site's network in virtual time, and allows 0.5 s beyond the usual wait.

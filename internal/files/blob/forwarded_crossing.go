@@ -65,11 +65,11 @@ func (u *Upload) delegateCrossing(write *siteWrite, maxSize int64) {
 }
 
 // awaitForwardedCrossing precedes the commit of forwardingWrite. Its call follows the forwarder's reply, so it cannot overtake the file.
-func (u *Upload) awaitForwardedCrossing() {
+func (u *Upload) awaitForwardedCrossing(ctx context.Context) {
 	forwarder := u.forwardingWrite.order.nodes[0]
 	var finishCall func([]byte, error)
 	u.peerWrite, finishCall = u.peer.links.NewPendingCall(forwarder)
-	endCrossing := u.watchCrossing()
+	endCrossing := u.watchCrossing(ctx)
 	u.forwardingWrite.onFirstTargetReply = func() {
 		// The call bypasses links, which would take its latency for that of forwarder.
 		u.peer.options.Transport.StartCall(forwarder, transport.ChannelRequest, methodAwaitCrossing, peerCallTimeout, func(reply []byte, err error) {
@@ -132,7 +132,7 @@ func (s *forwardingSink) WriteSegment(ctx context.Context, segment iobuffer.Shar
 func (s *forwardingSink) Commit(ctx context.Context, last iobuffer.Shared, done func([]byte, error)) {
 	u, commits := s.crossing, &s.forwarder.commits
 	u.Size += int64(len(last.Data))
-	u.peerWrite, _ = u.peerStream.BeginEstimatedCommit(ctx, last, u.watchCrossing())
+	u.peerWrite, _ = u.peerStream.BeginEstimatedCommit(ctx, last, u.watchCrossing(ctx))
 	commits.Store(u.Key, u.peerWrite)
 	err := u.peer.startTask(func(ctx context.Context) {
 		_ = u.waitForFirstWrite(ctx) // It records a success in peerPins.

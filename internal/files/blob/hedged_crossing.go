@@ -4,12 +4,14 @@ package blob
 // node that has stored the file sends it to its own partner. Further uploads avoid the late partner.
 
 import (
+	"context"
 	"sync"
 	"time"
 
 	"serafin.example/store/internal/base/eventloop"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/files/transfer"
+	"serafin.example/store/internal/flow/admission"
 	"serafin.example/store/internal/net/transport"
 )
 
@@ -21,7 +23,8 @@ type crossingWatcher struct {
 	upload    *Upload
 	startTime time.Time
 	// lateLatency is valid if timer is set.
-	lateLatency time.Duration
+	lateLatency           time.Duration
+	recordAcknowledgement func()
 
 	mutex                      sync.Mutex
 	timer                      *eventloop.Timer
@@ -37,12 +40,12 @@ func (u *Upload) getHedgePolicy() *hedgePolicy {
 }
 
 // watchCrossing precedes the commit of peerStream. It returns the function that takes the commit's result.
-func (u *Upload) watchCrossing() (onEnd func(error)) {
+func (u *Upload) watchCrossing(ctx context.Context) (onEnd func(error)) {
 	if u.Size > transfer.InitialWindow {
 		return func(error) {}
 	}
 	u.peer.selector.recordCrossing(u.peerStream.GetNode(), u.Size-u.peerStream.PrefixSize)
-	w := &crossingWatcher{upload: u, startTime: time.Now()}
+	w := &crossingWatcher{upload: u, startTime: time.Now(), recordAcknowledgement: admission.TrackCrossing(ctx, u.Size)}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if latency, isKnown := u.getHedgePolicy().getLateLatency(u.Size); isKnown {
@@ -58,6 +61,7 @@ func (w *crossingWatcher) endCrossing(err error) {
 	}
 	w.mutex.Unlock()
 	if err == nil {
+		w.recordAcknowledgement()
 		w.upload.getHedgePolicy().recordTransfer(w.startTime, time.Now(), w.upload.Size)
 	}
 }

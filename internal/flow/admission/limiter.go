@@ -53,6 +53,8 @@ type Limiter struct {
 	neighborExchange
 	// hasSchedulingDelay is true while a request that starts after a long wait would only use the cores and then time out.
 	hasSchedulingDelay atomic.Bool
+	// isDisplaced becomes that of the next queueSample.
+	isDisplaced atomic.Bool
 
 	mutex       sync.Mutex
 	limit, used int64
@@ -273,7 +275,7 @@ func (l *Limiter) endInterval(computeLimit func(intervalUsage) int64) (isActive 
 		l.costPerSecond[lane] = decayFactor*l.costPerSecond[lane] + (1-decayFactor)*float64(cost)/updateInterval.Seconds()
 		sample.costPerSecond += l.costPerSecond[lane]
 	}
-	sample.hasRefusingNeighbor = l.hasRefusingNeighbor.Swap(false)
+	sample.hasRefusingNeighbor, sample.isDisplaced = l.hasRefusingNeighbor.Swap(false), l.isDisplaced.Load()
 	l.overload.addSample(sample)
 	l.isRefusing.Store(sample.hasRefused && sample.hasReleased)
 	l.isOverloadSuspected.Store(!l.overload.isOverloaded() && l.overload.standingDuration >= referenceDuration)

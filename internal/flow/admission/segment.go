@@ -20,6 +20,29 @@ func ReleaseTicket(ctx context.Context) {
 	}
 }
 
+// TrackCrossing returns the function to call, on any goroutine, when the peer site has stored a file of the request of ctx.
+// The last such file returns the link permit: the step may wait far longer, for files that another node pushes under permits of its own.
+func TrackCrossing(ctx context.Context, fileSize int64) (recordAcknowledgement func()) {
+	ticket, isFound := ctx.Value(ticketKey{}).(*Ticket)
+	if !isFound || fileSize <= maxSmallFileBytes {
+		return func() {}
+	}
+	ticket.mutex.Lock()
+	defer ticket.mutex.Unlock()
+	releaseCount := ticket.releaseCount
+	return func() {
+		ticket.mutex.Lock()
+		defer ticket.mutex.Unlock()
+		if ticket.releaseCount != releaseCount {
+			return
+		}
+		// The cost of the permit includes the JSON and the part headers.
+		if ticket.acknowledgedBytes += fileSize; ticket.link.cost-ticket.acknowledgedBytes <= maxSmallFileBytes {
+			ticket.link.Release()
+		}
+	}
+}
+
 // SegmentGate lets one large file take turns with other work. It is not safe for concurrent use.
 type SegmentGate struct {
 	Controller *Controller

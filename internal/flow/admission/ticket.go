@@ -67,6 +67,10 @@ type Ticket struct {
 	// mutex guards the fields below against slowBodyTimer.
 	mutex         sync.Mutex
 	isBodyPending bool
+	// releaseCount rises in ReleasePermits, so that a late acknowledgement does not count for the next request of the connection.
+	releaseCount uint64
+	// acknowledgedBytes is the size of the files of the request that the peer site has stored.
+	acknowledgedBytes int64
 	permits
 }
 
@@ -180,6 +184,7 @@ func (t *Ticket) ReleasePermits() {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.isBodyPending = false
+	t.isBodyPending, t.acknowledgedBytes = false, 0
+	t.releaseCount++
 	t.releaseAll()
 }

@@ -17,6 +17,8 @@ const (
 	minWindowDuration    = 250 * time.Millisecond
 	minRecordWindow      = 1 << 20
 	minPushWindow        = 256 << 10
+	// Pushes displace uploads while their pending bytes and those of the last second exceed 1/displacementRatio of a second of uploads.
+	displacementRatio = 5
 	// maxSmallRecordBytes is the length of JSON up to which only Processing limits a write.
 	maxSmallRecordBytes = 8 << 10
 	// maxRetentionDuration bounds the time for which the record of a failed write counts as in flight.
@@ -43,8 +45,15 @@ func (l *Limiter) getCostPerSecond() (total float64) {
 	return total
 }
 
-// updateWindowsLocked keeps pushes within the limit of Link while uploads wait for it. Their window counts the
-// delivered uploads too, since all pushes begin at once when a site returns. See journal/site-return.md.
+func (l *Limiter) isBehindBurst() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.overload.isBehindBurst
+}
+
+// updateWindowsLocked keeps pushes within the limit of Link while uploads wait for it, except in a burst of pushes,
+// whose requests have already waited for their own uploads. Their window counts the delivered uploads too,
+// since all pushes begin at once when a site returns. See journal/site-return.md.
 func (c *Controller) updateWindowsLocked(now time.Time) (isActive bool) {
 	if c.isLinkSaturated.Load() {
 		c.saturatedIntervalCount.Add(1)
@@ -56,10 +65,11 @@ func (c *Controller) updateWindowsLocked(now time.Time) (isActive bool) {
 		retained.Release()
 		return true
 	})
-	link, uploadRate := c.Link.getState(), c.Link.getCostPerSecond()
+	link, uploadRate, isBurst := c.Link.getState(), c.Link.getCostPerSecond(), c.Link.isBehindBurst()
 	hasPushes := c.pushes.endInterval(func(usage intervalUsage) int64 {
+		c.Link.isDisplaced.Store(displacementRatio*(usage.costPerSecond+float64(usage.demand)) > uploadRate)
 		usage.costPerSecond = max(usage.costPerSecond, float64(c.pushBytesPerSecond.Swap(0))) + uploadRate
-		if link.Queued > 0 {
+		if link.Queued > 0 && !isBurst {
 			return min(c.computeWindowLocked(usage, minPushWindow), max(link.Limit, minPushWindow))
 		}
 		return c.computeWindowLocked(usage, minPushWindow)

@@ -10,6 +10,9 @@ import (
 const (
 	fileCacheLifetime = 10 * time.Second
 	maxCachedFiles    = 1024
+	// maxOverlappedPushSize is the size of files up to which an express copy does not wait for their push. Larger ones
+	// queue for the link when a site returns, and the peer would fetch them a second time.
+	maxOverlappedPushSize = 64 << 10
 )
 
 // fileCache holds the files that the peer has recently confirmed. A stale entry only leaves a fetch to the peer's gate.
@@ -61,6 +64,23 @@ func (e *operationEvaluator) transferFilesBeforeAppend(o *operation, target *his
 	if len(referenced) > 0 {
 		e.confirmReferences(referenced, done)
 	}
+	return false
+}
+
+// pushFilesBeforeExpress returns false if it has suspended the operation until the push of its owed files ends.
+// If the push fails, the peer fetches them for the express copy.
+func (e *operationEvaluator) pushFilesBeforeExpress(o *operation, key ids.EnvelopeKey, steps []historyStep) bool {
+	if o.hasPushedFiles {
+		return true
+	}
+	unconfirmed := steps[min(int(e.express.confirmedVersions[key]), len(steps)):]
+	files := o.removeStagedFiles(getStepFiles(key, e.machine.findStepsToPush(unconfirmed)))
+	if getTotalSize(files) <= maxOverlappedPushSize {
+		return true
+	}
+	o.hasPushedFiles = true
+	resume := e.operations.awaitSuccess(o, func() {})
+	e.environment.PushFiles(files, func(error) { resume(nil) })
 	return false
 }
 

@@ -60,7 +60,7 @@ func (e *operationEvaluator) issueReceipt(o *operation, key ids.EnvelopeKey, ste
 	case o.checkedVersion < version && e.machine.mayOweFiles(last):
 		e.ensureStepFiles(o, key, steps)
 	case !isTwoSite && !e.peer.isAbsent:
-		if o.fileChecks.checkBeforeExpress(e, o, key, steps) {
+		if e.pushFilesBeforeExpress(o, key, steps) && o.fileChecks.checkBeforeExpress(e, o, key, steps) {
 			e.express.sendExpress(o, key, steps)
 		}
 	case o.fileChecks.checkBeforeReceipt(e, o, key, steps):
