@@ -13,6 +13,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/admin"
+	"serafin.example/store/internal/cli/backup"
 	"serafin.example/store/test/scenario"
 )
 
@@ -38,16 +39,17 @@ func interruptPurge(t *testing.T, s *scenario.Scenario) string {
 	return envelopeIDs[index]
 }
 
+func declareSiteB(t *testing.T, s *scenario.Scenario) {
+	s.WaitUntil("site b is declared destroyed", func() error {
+		if _, err := s.GetOperator().DeclarePeerDestroyed(t.Context(), "a"); !errors.Is(err, client.ErrDeclarationPending) {
+			return err
+		}
+		return nil
+	})
+}
+
 func TestUndecidedPurgeAnswers410AfterDeclaration(t *testing.T) {
 	t.Parallel()
-	declareSiteB := func(t *testing.T, s *scenario.Scenario) {
-		s.WaitUntil("site b is declared destroyed", func() error {
-			if _, err := s.GetOperator().DeclarePeerDestroyed(t.Context(), "a"); !errors.Is(err, client.ErrDeclarationPending) {
-				return err
-			}
-			return nil
-		})
-	}
 	for name, injectSecondFault := range map[string]func(*testing.T, *scenario.Scenario){
 		"restart": func(_ *testing.T, s *scenario.Scenario) { s.InjectFaults("kill a", "start a") },
 		"merge of the only disk": func(t *testing.T, s *scenario.Scenario) {
@@ -72,6 +74,30 @@ func TestUndecidedPurgeAnswers410AfterDeclaration(t *testing.T) {
 				s.WaitForSuccess("a", s.NewPurge(id))
 				s.FinishScenario()
 			}, useOneShard)
+		})
+	}
+}
+
+func TestRunStoresTombstoneOfPurgeThatADeclarationHasDecided(t *testing.T) {
+	t.Parallel()
+	for name, runsBeforeDeclaration := range map[string]bool{"first run": false, "incremental run": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+				id, f := interruptPurge(t, s), newBackupFixture(t)
+				if runsBeforeDeclaration {
+					f.runBackup(s.Cluster)
+				}
+				declareSiteB(t, s)
+				require.Equal(t, http.StatusGone, retryAttempt(s, "a", s.NewRead(id)).Status)
+				f.runBackup(s.Cluster)
+				f.requireNothingMissed(s.Cluster)
+
+				target := startNewCluster(t, s.Cluster)
+				_, err := f.restoreInto(target, backup.RestoreOptions{IsDataLossConfirmed: true})
+				require.NoError(t, err)
+				_, err = target.NewClient().GetEnvelope(t.Context(), id)
+				requireErrorCode(t, err, client.CodePurged)
+			}, useOneShard, scenario.WithoutCleanup)
 		})
 	}
 }

@@ -42,7 +42,7 @@ func (p *readPacer) admitRead(now time.Time, size int) bool {
 func (e *operationEvaluator) evaluateRead(o *operation) {
 	target := e.machine.histories.getCompactHistory(o.key)
 	ignoresPurge := o.RecordRange.GetAllowsUndecidedPurge() && !o.isForwarded && e.peer.isAbsent &&
-		target.purge != nil && !e.protocol.IsAtBothSites(*target.purge, e.peer.getEvidence())
+		target.purge != nil && !e.protocol.IsAtBothSites(*target.purge, e.peer.getEvidence()) && !isPurgeDecidedByDeclaration(e.protocol, *target.purge)
 	if target.isPurgeOrdered() && !ignoresPurge {
 		e.answerPurged(o, target)
 		return
