@@ -11,7 +11,7 @@
 
 **Fix** of the first case. A comparison ignores that answer for an envelope that no site has listed, and whose objects match the inventory.
 
-**Fix** of the second case. That create has its receipt, so a run that ignored it would wrongly be complete. If both sites were scanned without a gap, neither lists a later version, and the repository has nothing of the envelope,
+**Fix** of the second case. That create has its receipt, so a run that ignored it would wrongly be complete. If both sites were scanned without a gap, neither lists a later version, and the repository has no other step of the envelope,
 the run now stores its first step, which the origin serves without a fresh read once it is final. A node of release 0.3 ignores that request's parameter, and the run stays incomplete.
 
 **What remains.** A run is still incomplete for a create that is not final at its origin, and in the first case with `--repair` or with objects that the inventory lacks. The survivor gives the same answer for an envelope that it holds with final steps, so ignoring it could hide those.

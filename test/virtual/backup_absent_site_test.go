@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -52,4 +53,24 @@ func TestRunIsCompleteBesideTentativeCreateOfIsolatedSite(t *testing.T) {
 		require.EqualValues(t, 1, f.runBackup(s.Cluster)[backup.OutcomeStored], "the step after the create")
 		f.requireNothingMissed(s.Cluster)
 	}, withOneShard)
+}
+
+// In an odd shard a comparison scans site b first, so site a then lists the create as a change.
+func TestComparisonIsCompleteBesideStoredCreateOfIsolatedSite(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		f, document := newBackupFixture(t), history.NewFile(scenario.SmallFileSize)
+		s.WaitForSuccess("a", s.NewCreate(document))
+		f.runBackup(s.Cluster)
+		var creates sync.WaitGroup
+		for range 12 {
+			creates.Go(func() { s.SendOnce("a", s.NewCreate(document)) })
+		}
+		injectFaultsAfterAppends(s, "cut a witness", "cut a b")
+		creates.Wait()
+		time.Sleep(6 * time.Second)
+		require.Positive(t, f.runBackup(s.Cluster)[backup.OutcomeStored])
+		f.requireNothingMissed(s.Cluster)
+		f.runBackup(s.Cluster)
+		s.InjectFaults("heal")
+	}, withFourShards)
 }

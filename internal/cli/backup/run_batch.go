@@ -229,12 +229,16 @@ func (s *shardRun) storeUnreadableCreates(ctx context.Context, site ids.Site) er
 		s.batch[key] = task
 		if err := s.startJob(ctx, key, func() error {
 			entry, err := s.readEntryUnlessListed(ctx, key, nil)
-			if err != nil || !entry.IsEmpty() {
+			if err != nil || entry.HasTombstone {
 				return cmp.Or(err, failure)
 			}
 			record, err := s.Cluster.ReadCreate(ctx, key)
 			if err != nil || record == nil {
 				return cmp.Or(ctx.Err(), failure)
+			}
+			// A bundle with other steps may be newer than record, which is no fresh read.
+			if _, _, foreign := classifyBundles(entry.Bundles, record); len(foreign) > 0 {
+				return failure
 			}
 			task.readVersion = getReadVersion(record)
 			return s.copyEnvelope(ctx, origin, entry, record)
