@@ -56,3 +56,36 @@ func TestQuotaHoldsAfterARestartOfAWholeSite(t *testing.T) {
 		require.Equal(t, http.StatusForbidden, s.WaitForAnswer("a", s.NewCreate(history.NewFile(10))).Status)
 	}, scenario.WithoutCleanup)
 }
+
+func TestQuotaHoldsAtARebuiltSite(t *testing.T) {
+	for name, startsInCut := range map[string]bool{"connected": false, "started in a cut": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+				s.WaitForSuccess("a", s.NewCreate(history.NewFile(5000)))
+				updateTenant(t, s, client.TenantUpdate{QuotaBytes: new(int64(1))})
+				s.InjectFaults("wipe a")
+				s.WaitForState("b", client.StateAlone)
+				var clients sync.WaitGroup
+				for _, node := range []string{"a1", "a2", "a3"} {
+					clients.Go(func() {
+						for startTime := time.Now(); time.Since(startTime) < 15*time.Second; time.Sleep(20 * time.Millisecond) {
+							if create := s.SendOnce(node, s.NewCreate(history.NewFile(10))); !assert.False(t, create.IsSuccess(), "%s", create) {
+								return
+							}
+						}
+					})
+				}
+				if startsInCut {
+					s.InjectFaults("cut a b", "start a")
+					time.Sleep(3 * time.Second)
+					s.InjectFaults("heal")
+				} else {
+					s.InjectFaults("start a")
+				}
+				clients.Wait()
+				s.WaitForRecovery()
+				require.Equal(t, http.StatusForbidden, s.WaitForAnswer("a", s.NewCreate(history.NewFile(10))).Status)
+			}, scenario.WithoutCleanup)
+		})
+	}
+}

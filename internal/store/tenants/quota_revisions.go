@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/freshness"
@@ -93,19 +94,38 @@ func (s *Service) handleQuotaRevisions(call *transport.Request) {
 }
 
 // FetchQuotaRevisions restores the notices that this node had before its restart: from storedRevisions, which a replica
-// on its disk has, and from the live nodes of the site.
+// on its disk has, and from the live nodes of both sites. Only the peer site has them after a rebuild, so the
+// attempts continue in the background until a majority of that site has answered, or ctx ends.
 func (s *Service) FetchQuotaRevisions(ctx context.Context, storedRevisions map[ids.Tenant]int64) {
 	for tenant, revision := range storedRevisions {
 		s.applyQuotaNotice(tenant, revision)
 	}
-	if !s.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) {
+	if s.fetchNotices(ctx, s.options.GetSiteNodes(), noticeTimeout) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
-	defer cancel()
-	for _, reply := range s.options.Transport.CallEach(ctx, s.options.GetSiteNodes(), s.options.IsUp, methodMergeQuotaRevisions, nil) {
-		_ = s.mergeQuotaRevisions(reply) // The next round repeats the exchange.
+	go func() {
+		for !s.fetchNotices(ctx, nil, maxNoticeTimeout) {
+			if clock.Sleep(ctx, noticeTimeout) != nil {
+				return
+			}
+		}
+	}()
+}
+
+// fetchNotices calls the live nodes among siteNodes and of the peer site.
+func (s *Service) fetchNotices(ctx context.Context, siteNodes []ids.NodeID, timeout time.Duration) (hasPeerMajority bool) {
+	if !s.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) {
+		return false
 	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	peerNodes, peerReplyCount := s.options.GetPeerNodes(), 0
+	for node, reply := range s.options.Transport.StreamReplies(ctx, slices.Concat(siteNodes, peerNodes), s.options.IsUp, methodMergeQuotaRevisions, nil) {
+		if s.mergeQuotaRevisions(reply) == nil && slices.Contains(peerNodes, node) {
+			peerReplyCount++
+		}
+	}
+	return 2*peerReplyCount > len(peerNodes)
 }
 
 // GetFreshnessSource covers the notices of new quotas.

@@ -66,7 +66,7 @@ type Service struct {
 // NewService returns a service whose background work ends with lifetime.
 func NewService(lifetime context.Context, options Options) *Service {
 	s := &Service{lifetime: lifetime, options: options, noticedRevisions: quotaRevisions{revisions: map[ids.Tenant]int64{}}}
-	options.Transport.Handle(methodMergeQuotaRevisions, transport.ScopeSite, s.handleQuotaRevisions)
+	options.Transport.Handle(methodMergeQuotaRevisions, transport.ScopeCluster, s.handleQuotaRevisions)
 	s.envelopeUploadBytes, _ = lru.New[ids.EnvelopeKey, int64](maxTrackedEnvelopes) // It fails only for a size of 0.
 	options.Transport.Handle(methodGetQuotaStatus, transport.ScopeSite, s.handleQuotaRequest)
 	options.Transport.Handle(methodNotifyQuota, transport.ScopeCluster, s.handleQuotaNotice)
