@@ -53,12 +53,12 @@ func (r *Restriction) NewRelease() *Restriction {
 	return release
 }
 
-// checkPlacement returns nil unless r was placed after the read with seenRevision, and then released. r may be nil.
+// checkPlacement returns nil unless r is released, and has a revision that the read with seenRevision lacked. r may be nil.
 func (r *Restriction) checkPlacement(seenRevision int64) *problem.Error {
 	if r.GetPlacedRevision() <= seenRevision || r.IsActive() {
 		return nil
 	}
-	return problem.Errorf(problem.VersionConflict, "%s was placed and released after revision %d, on which this placement is based", r.Describe(), seenRevision)
+	return problem.Errorf(problem.VersionConflict, "%s was placed and released, and has changed since revision %d, on which this placement is based", r.Describe(), seenRevision)
 }
 
 // Describe returns the kind of r, and its name or period.

@@ -16,7 +16,7 @@ type TenantUpdate struct {
 	// AllowsShorterRetention confirms a Retention below the current one.
 	AllowsShorterRetention bool
 	// SeenRevision is the revision that the operator has read. The update ends no hold or longer retention that was placed later,
-	// and repeats none that was placed later and then released.
+	// and repeats none that was released later.
 	SeenRevision int64
 }
 
@@ -51,7 +51,7 @@ func (u TenantUpdate) ApplyTo(current *Policy, placement *Placement, nowUnixMicr
 		if failure := current.CheckRelease(hold, u.SeenRevision); failure != nil {
 			return nil, failure
 		}
-		change.Restrictions = append(change.Restrictions, hold.NewRelease())
+		change.Restrictions = append(change.Restrictions, current.newTenantRelease(hold, placement))
 	}
 	if failure := Join(current, change).CheckHoldCount(u.Holds...); failure != nil {
 		return nil, failure
@@ -78,6 +78,17 @@ func (u TenantUpdate) ApplyTo(current *Policy, placement *Placement, nowUnixMicr
 		}
 	}
 	return Join(current, change), nil
+}
+
+// newTenantRelease returns the release of r, a restriction of p. Unless placement is nil, it has a new revision, so that
+// checkPlacement refuses a placement that has read p or an earlier policy. That revision is the lowest possible one, because
+// a read of it must not vouch for a placement in flight.
+func (p *Policy) newTenantRelease(r *Restriction, placement *Placement) *Restriction {
+	release := r.NewRelease()
+	if placement == nil {
+		return release
+	}
+	return release.replacePlacements(p.GetRevision()+1, release.listPlacements())
 }
 
 // HasPlacement reports whether the update places a hold or a retention period.
@@ -107,6 +118,8 @@ func (u TenantUpdate) replaceRetention(current *Policy, placement *Placement, re
 				*u.Retention, current.GetRetention(), u.TenantName)
 		case isLonger && current.CheckRelease(r, u.SeenRevision) != nil:
 			return nil, problem.Errorf(problem.VersionConflict, "a concurrent command has set the retention of tenant %q to %s", u.TenantName, current.GetRetention())
+		case isLonger:
+			restrictions = append(restrictions, current.newTenantRelease(r, placement))
 		default:
 			restrictions = append(restrictions, r.NewRelease())
 		}

@@ -193,6 +193,31 @@ func TestLatePlacementThatHasReadATenantHoldDoesNotOutlastItsRelease(t *testing.
 	require.ErrorContains(t, err, "was placed and released")
 }
 
+func TestLatePlacementOfAnActiveRestrictionDoesNotOutlastItsRelease(t *testing.T) {
+	for name, updates := range map[string][2]custody.TenantUpdate{
+		"hold":      {{TenantName: "acme", Holds: []string{"case"}}, {TenantName: "acme", ReleasedHolds: []string{"case"}}},
+		"retention": {{TenantName: "acme", Retention: new(time.Hour)}, {TenantName: "acme", Retention: new(time.Duration(0)), AllowsShorterRetention: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			service, _ := newFakeService()
+			placement, release := updates[0], updates[1]
+			placed, err := service.UpdateTenant(t.Context(), placement)
+			require.NoError(t, err)
+			placement.SeenRevision, release.SeenRevision = placed.Policy.GetRevision(), placed.Policy.GetRevision()
+			_, err = service.UpdateTenant(t.Context(), release)
+			require.NoError(t, err)
+			released, err := service.UpdateTenant(t.Context(), release)
+			require.NoError(t, err, "the repeat of the release")
+
+			_, err = service.UpdateTenant(t.Context(), placement)
+			require.ErrorContains(t, err, "has changed since revision")
+			placement.SeenRevision = released.Policy.GetRevision()
+			_, err = service.UpdateTenant(t.Context(), placement)
+			require.NoError(t, err, "a placement that has read the release")
+		})
+	}
+}
+
 // The late placement reads before the acknowledged one, so its own revision is below the one that the release has seen.
 func TestReleaseOfATenantHoldEndsNoPlacementThatWasWrittenAfterItsRead(t *testing.T) {
 	service, _ := newFakeService()
