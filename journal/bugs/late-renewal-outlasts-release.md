@@ -6,8 +6,10 @@
 
 **Cause.** A placement was refused only if the hold had been placed after its read. A release raised no revision.
 
-**Fix.** The release of a tenant's hold, and the shortening of its retention, raise the revision by 1. A revision from the clock could exceed that of a placement in flight, which a release based on it would then end unseen.
+**Fix.** The release of a tenant's or an envelope's hold, and the shortening of a retention, raise the revision by 1. A revision from the clock could exceed that of a placement in flight, which a release based on it would then end unseen.
 
-**Test.** `TestLatePlacementOfAnActiveRestrictionDoesNotOutlastItsRelease` fails without the fix.
+**What remains.** The `DELETE` of an envelope's hold that is not active stores nothing, so it does not stop a delayed first placement.
+
+**Tests.** `TestLatePlacementOfAnActiveRestrictionDoesNotOutlastItsRelease` and `TestLateRenewalKeepsHoldReleased` fail without the fix.
 
 **Cost.** Cluster version 6. A placement that is concurrent with a release may get 409.

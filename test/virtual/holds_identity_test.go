@@ -178,6 +178,22 @@ func (r *placementRecorder) RoundTrip(request *http.Request) (*http.Response, er
 	return r.RoundTripper.RoundTrip(request)
 }
 
+func TestLateRenewalKeepsHoldReleased(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		ctx, id, target := t.Context(), createCompletedEnvelope(s, "a"), s.Recorder.PickTarget(testcluster.Tenant, "a1")
+		require.NoError(t, s.NewClient().PlaceHold(ctx, id, "case"))
+		renewal, err := http.NewRequestWithContext(ctx, http.MethodPut, s.GetNode("a1").URL+"/v1/envelopes/"+id+"/holds/case", http.NoBody)
+		require.NoError(t, err)
+		renewal.Header = http.Header{"Authorization": {"Bearer " + s.File.Tokens[testcluster.Tenant]}, "Serafin-Holds-Revision": {s.Recorder.ListHolds(ctx, target, id).Holds.Revision}}
+		require.NoError(t, s.NewClient().ReleaseHold(ctx, id, "case"))
+		response, err := (&http.Transport{DialContext: s.File.DialContext, DisableKeepAlives: true}).RoundTrip(renewal)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusConflict, response.StatusCode)
+		s.WaitForSuccess("b", s.NewPurge(id))
+	}, withOneShard)
+}
+
 func TestLateDuplicateOfPlacementKeepsHoldReleased(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		ctx, id := t.Context(), createCompletedEnvelope(s, "a")

@@ -109,7 +109,7 @@ type Restriction struct {
 	// Exactly one of these two is set.
 	HoldName              string `protobuf:"bytes,1,opt,name=hold_name,json=holdName,proto3" json:"hold_name,omitempty"`
 	RetentionMicroseconds int64  `protobuf:"varint,2,opt,name=retention_microseconds,json=retentionMicroseconds,proto3" json:"retention_microseconds,omitempty"`
-	// The highest revision of a placement, or of the release of a tenant's restriction.
+	// The highest revision of a placement or, from cluster version 6 on, of a release.
 	PlacedRevision int64 `protobuf:"varint,3,opt,name=placed_revision,json=placedRevision,proto3" json:"placed_revision,omitempty"`
 	// With placements, it is placed_revision if none of them is active, and otherwise 0.
 	ReleasedRevision int64 `protobuf:"varint,4,opt,name=released_revision,json=releasedRevision,proto3" json:"released_revision,omitempty"`

@@ -197,8 +197,8 @@ func (p *Policy) NewPlacement(name string, nowUnixMicro int64) *Policy {
 }
 
 // PlaceHold returns the change that places a hold. It renews an active one, so that no release in flight ends it.
-// The change is empty if p has placement already. It fails if name was placed and released after the read with seenRevision,
-// because that may have been another attempt of the same call. placement is nil below cluster version 6.
+// The change is empty if p has placement already. It fails if name was released after the read with seenRevision,
+// because the call may have timed out before that release. placement is nil below cluster version 6.
 func (p *Policy) PlaceHold(name string, placement *Placement, seenRevision, nowUnixMicro int64) (*Policy, *problem.Error) {
 	change := p.NewPlacement(name, nowUnixMicro)
 	switch hold := p.FindHold(name); {
@@ -211,6 +211,17 @@ func (p *Policy) PlaceHold(name string, placement *Placement, seenRevision, nowU
 	}
 	change.Restrictions[0].Placements = []*Placement{placement}
 	return change, cmp.Or(p.CheckHoldCount(name), p.checkSize())
+}
+
+// ReleaseRestriction returns the release of r, a restriction of p. With hasPlacementIDs, which needs cluster version 6, it has
+// a new revision, so that a placement that has read p or an earlier policy fails. That revision is the lowest possible one,
+// because a read of it must not vouch for a placement in flight.
+func (p *Policy) ReleaseRestriction(r *Restriction, hasPlacementIDs bool) *Restriction {
+	release := r.NewRelease()
+	if !hasPlacementIDs {
+		return release
+	}
+	return release.replacePlacements(p.GetRevision()+1, release.listPlacements())
 }
 
 // AdmitPlacement is PlaceHold for the restrictions of change that have placement. It returns a copy of change, in which

@@ -51,7 +51,7 @@ func (u TenantUpdate) ApplyTo(current *Policy, placement *Placement, nowUnixMicr
 		if failure := current.CheckRelease(hold, u.SeenRevision); failure != nil {
 			return nil, failure
 		}
-		change.Restrictions = append(change.Restrictions, current.newTenantRelease(hold, placement))
+		change.Restrictions = append(change.Restrictions, current.ReleaseRestriction(hold, placement != nil))
 	}
 	if failure := Join(current, change).CheckHoldCount(u.Holds...); failure != nil {
 		return nil, failure
@@ -78,17 +78,6 @@ func (u TenantUpdate) ApplyTo(current *Policy, placement *Placement, nowUnixMicr
 		}
 	}
 	return Join(current, change), nil
-}
-
-// newTenantRelease returns the release of r, a restriction of p. Unless placement is nil, it has a new revision, so that
-// checkPlacement refuses a placement that has read p or an earlier policy. That revision is the lowest possible one, because
-// a read of it must not vouch for a placement in flight.
-func (p *Policy) newTenantRelease(r *Restriction, placement *Placement) *Restriction {
-	release := r.NewRelease()
-	if placement == nil {
-		return release
-	}
-	return release.replacePlacements(p.GetRevision()+1, release.listPlacements())
 }
 
 // HasPlacement reports whether the update places a hold or a retention period.
@@ -119,7 +108,7 @@ func (u TenantUpdate) replaceRetention(current *Policy, placement *Placement, re
 		case isLonger && current.CheckRelease(r, u.SeenRevision) != nil:
 			return nil, problem.Errorf(problem.VersionConflict, "a concurrent command has set the retention of tenant %q to %s", u.TenantName, current.GetRetention())
 		case isLonger:
-			restrictions = append(restrictions, current.newTenantRelease(r, placement))
+			restrictions = append(restrictions, current.ReleaseRestriction(r, placement != nil))
 		default:
 			restrictions = append(restrictions, r.NewRelease())
 		}

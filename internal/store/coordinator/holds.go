@@ -83,7 +83,7 @@ func (s *EnvelopeService) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, 
 	if conflict := policy.CheckRelease(hold, seenRevision); conflict != nil {
 		return conflict
 	}
-	change := &custody.Policy{Restrictions: []*custody.Restriction{hold.NewRelease()}}
+	change := &custody.Policy{Restrictions: []*custody.Restriction{policy.ReleaseRestriction(hold, s.hasPlacementIDs())}}
 	if policy, err = s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_JOIN, Change: change}); err != nil {
 		return err
 	}
