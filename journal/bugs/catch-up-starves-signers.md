@@ -25,12 +25,14 @@ Longest wait after the return in s, on processes that shared four cores with oth
 | The second fix | 7.7* | On all three nodes |
 | The first three | 3.4*, 3.5*, 2.7*, 6.2* | In the last run |
 | All four | 1.9, 1.9 | None |
+| All four, at a load average of 400: alone; three clusters at once | 2.7; 3.0, 4.1, 12.3 | In the last two runs |
 
 **Tests.** `TestExpressCopyFollowsThePushOfLargeFiles`, `TestLinkPermitEndsWhenThePeerHasTheFilesOfItsRequest` and `TestQueueThatGrowsBehindABurstOfPushesIsNoOverload`.
 
 **Cost.** While its shard is detached, an envelope's first step with large owed files takes a round trip more. An overload that begins during a burst of pushes is refused early only after 5 s. Not measured on separate machines.
 
-**Open.** The files that signers need still take about 2 s to cross, if live files take half of the link. Delaying the gate's fetches for the steps in flight at the outage showed no gain: 2.5 s against 2.0, one run each.
+**Open.** The files that signers need still take about 2 s to cross, if live files take half of the link. Once an upload has queued for 2 s it gets 429, and in the slowest run the refusals went on for seconds.
+Delaying the gate's fetches for the steps in flight at the outage showed no gain: 2.5 s against 2.0, one run each.
 
 **Failed attempts.** In virtual time, with three runs each:
 
