@@ -56,3 +56,17 @@ func TestRepeatsOfAWriteSucceedHoweverLongItsFilesTakeToCheck(t *testing.T) {
 		})
 	}
 }
+
+func TestSignatureReadsASlowFileOnceAtEachSite(t *testing.T) {
+	const chunkCount, readDuration = 13, 700 * time.Millisecond
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		envelopeID := s.WaitForSuccess("a", s.NewCreate(history.NewFile(chunkCount<<20))).EnvelopeID
+		time.Sleep(5 * time.Second)
+		for _, site := range history.Sites {
+			require.NoError(t, s.Virtual.SetPackReadDuration(site, readDuration))
+		}
+		startTime := time.Now()
+		s.WaitForSuccess("a", s.NewAction(envelopeID, client.StepSign, history.NewFile(scenario.SmallFileSize)))
+		require.Less(t, time.Since(startTime), chunkCount*readDuration*27/10)
+	}, useOneShard)
+}

@@ -121,7 +121,7 @@ func (p *PeerReplicator) fetchForRequest(ctx context.Context, key ids.FileKey, r
 	for {
 		state := p.startFetch(ids.FileInfo{Key: key, Size: UnknownSize})
 		switch err := wait(state); {
-		case errors.Is(err, errAbsent) && !state.startTime.After(requestTime):
+		case isOutdatedFailure(err, state.startTime, requestTime):
 		case errors.Is(err, errUncertain):
 			retryStartTime = cmp.Or(retryStartTime, time.Now())
 			if time.Since(retryStartTime) > searchRetryTimeout || clock.Sleep(ctx, min(transfer.GetCheckDelay(retryStartTime), maxRetryDelay)) != nil {
@@ -133,6 +133,11 @@ func (p *PeerReplicator) fetchForRequest(ctx context.Context, key ids.FileKey, r
 	}
 }
 
+// isOutdatedFailure reports whether a flight that began at startTime has failed for a cause that a later flight may not meet.
+func isOutdatedFailure(err error, startTime, requestTime time.Time) bool {
+	return (errors.Is(err, errAbsent) || errors.Is(err, errCopiesUnpinned)) && !startTime.After(requestTime)
+}
+
 // fetchFiles returns each file's error. As in fetchForRequest, errAbsent comes from a search after requestTime.
 func (p *PeerReplicator) fetchFiles(ctx context.Context, files []ids.FileInfo, requestTime time.Time) []error {
 	var startTimes []time.Time
@@ -142,7 +147,7 @@ func (p *PeerReplicator) fetchFiles(ctx context.Context, files []ids.FileInfo, r
 		return state
 	})
 	for index, err := range errs {
-		if errors.Is(err, errAbsent) && !startTimes[index].After(requestTime) {
+		if isOutdatedFailure(err, startTimes[index], requestTime) {
 			errs[index] = p.fetchForRequest(ctx, files[index].Key, requestTime, func(state *flight) error { return state.waitUntilFinished(ctx) })
 		}
 	}

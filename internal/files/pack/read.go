@@ -17,7 +17,7 @@ import (
 const (
 	// An anonymous check reuses any check after about verifyBudget, at an assumed verifyBytesPerSecond.
 	verifyBudget = time.Second
-	// A write's checks that end after repeatBudget are kept for its repeats. A speculative check ends at that time.
+	// A write's checks that end after repeatBudget are kept for its repeats.
 	repeatBudget         = 250 * time.Millisecond
 	verifyBytesPerSecond = 1 << 30
 	// A check that took over slowCheckDuration is reused inside the budget too.
@@ -113,14 +113,15 @@ func (c Check) verifyCopy(key ids.FileKey) (entry, error) {
 	return verified, err
 }
 
-// exceedsBudget reports whether the read of e is expected to end over budget after the start of c.
-func (c Check) exceedsBudget(e entry, budget time.Duration) bool {
+// exceedsBudget reports whether the read of e is expected to end over verifyBudget after the start of c.
+func (c Check) exceedsBudget(e entry) bool {
 	recent, _ := c.store.recentChecks.Peek(e.pack)
-	return recent.isSlow || c.GetAge()+time.Duration(e.size)*time.Second/verifyBytesPerSecond > budget
+	return recent.isSlow || c.GetAge()+time.Duration(e.size)*time.Second/verifyBytesPerSecond > verifyBudget
 }
 
+// shouldSkip omits every large file, because the check of the write would wait for its read and could not use the result.
 func (c Check) shouldSkip(e entry) bool {
-	return c.id == ids.SpeculativeCheck && e.size > ChunkSize && c.exceedsBudget(e, repeatBudget)
+	return c.id == ids.SpeculativeCheck && e.size > ChunkSize
 }
 
 func (c Check) canReuseCheck(key ids.FileKey, e entry) bool {
@@ -128,7 +129,7 @@ func (c Check) canReuseCheck(key ids.FileKey, e entry) bool {
 		return false
 	}
 	recent, isFound := c.store.recentChecks.Get(e.pack)
-	checkTime, isReusable := recent.checkTime, c.exceedsBudget(e, verifyBudget)
+	checkTime, isReusable := recent.checkTime, c.exceedsBudget(e)
 	if c.id != ids.AnonymousCheck {
 		checkTime, isReusable = c.store.writeCheckTimes.Get(writeCheckKey{e.pack, c.id})
 	}

@@ -5,6 +5,7 @@ package shard
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
@@ -97,7 +98,8 @@ func (r *Replica) PrepareSignature(key ids.EnvelopeKey, stepType envelope.StepTy
 		!l.announcedChecks.canAddCheck(l.now, announcementID) {
 		return
 	}
-	files := getStepFiles(key, target.steps)
+	// Without a check id, the read of a large file would serve no repeat of the request.
+	files := slices.DeleteFunc(getStepFiles(key, target.steps), isLargeFile)
 	check := l.startEarlyCheck(files, ids.SpeculativeCheck)
 	if l.announcedChecks.checks[announcementID] = check; isRequestComplete {
 		check.clockComparison = l.failover.requestClockComparison(target, 0)
