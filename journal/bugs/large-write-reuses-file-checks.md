@@ -8,7 +8,7 @@
 
 **Fix,** from cluster version 6. A lookup carries a check id, which is the same for all attempts of a write: a hash of its fingerprint, its idempotency key and, for an action, its envelope.
 The node that holds a file reuses only the checks with that id, so a repeat may go to any node or leader. The id covers the pins of the files that a write names, and a signature's checks at both sites.
-A check that starts before the request is parsed has no id yet. It reuses nothing, and skips the large files after 250 ms.
+A check that starts before the request is parsed has no id yet. It reuses nothing, and skips the large files.
 
 **Tests.** `TestWriteBeyondItsBudgetFindsRecentDamage` and `TestBothSitesVerifyLargeFilesWithTheCheckIDOfTheSignature` fail without the fix. `TestOnlyTheAttemptsOfOneWriteShareACheckID` has the rule of the id.
 

@@ -1,4 +1,4 @@
-# PD6: an envelope whose files were slow to check could be read but never signed
+# PD6, PO4: an envelope whose files were slow to check could be read but never signed
 
 **Found by** an independent tester of the clients, a model. Release 0.3 has it too.
 
@@ -10,6 +10,10 @@
 The node that asks keeps the intact files under the write's check id, for a minute plus four times the duration of the check. That covers the later checks of the same write at both sites.
 A repeat joins the running query, and asks only the indexes for the files that are done. The pins of a seal and of the other site's check now carry the id too. Below cluster version 6, a node still abandons the small files of a lookup after 2 s.
 
+**PO4,** found by an independent tester of the fix of [JF1](large-write-reuses-file-checks.md), a model: that fix doubled the time to sign one slow file, because each site read it without the check id first.
+The other site's pins now have the id, and a check without one skips every large file. With the first version of the longer timeout, a signature that carried a file waited for that check in each attempt, and never succeeded.
+A file of 13 MiB at 700 ms per read is signed after 19 s instead of 39 s (one run on processes). The check of a large file no longer overlaps the arrival of the signature's own files.
+
 **Rejected on paper.** One request that lasts as long as its checks, and reuses none. A client that limits the total time would restart the check with each repeat, and never succeed where it did in release 0.3.
 The calls to the leader, to the home and to the other site would each need a report of progress too.
 
@@ -18,4 +22,4 @@ If a check of several small files took over 250 ms, the repeats of that write re
 
 On processes, 400 files of 40 KiB at 12 ms per read were signed after 10 s, and 16 files of 8 MiB at 700 ms per read after 97 s (one run each).
 
-**Test.** `TestRepeatsOfAWriteSucceedHoweverLongItsFilesTakeToCheck`.
+**Tests.** `TestRepeatsOfAWriteSucceedHoweverLongItsFilesTakeToCheck`, `TestSignatureReadsASlowFileOnceAtEachSite`.

@@ -45,6 +45,7 @@ func TestRepeatsOfAWriteSucceedHoweverLongItsFilesTakeToCheck(t *testing.T) {
 				for index, site := range history.Sites {
 					signature := s.Recorder.NewRequest(client.StepSign)
 					signature.PartyID = create.Parties[index].ID
+					signature.Files, signature.IsMultipart = []history.File{history.NewFile(scenario.SmallFileSize)}, true
 					repeatWrite(site, envelopeID, signature)
 				}
 				if test.fileSize <= 1<<20 { // The reads of the large files would take seconds of real time.

@@ -102,11 +102,14 @@ func computeCheckTimeout(files []ids.FileInfo) time.Duration {
 // startCheckQuery is startQuery for a query that reads files, in modePin or modeVerify. For the files that an earlier
 // attempt of the write with options.checkID has found intact, it asks only the indexes.
 func (r *Resolver) startCheckQuery(options queryOptions, files []ids.FileInfo, done func([]location)) {
-	options.keys, options.checkTimeout = getKeys(files), computeCheckTimeout(files)
+	// Each attempt of a write waits for its speculative check, which must therefore end within the write's timeout.
+	if options.keys = getKeys(files); options.checkID != ids.SpeculativeCheck {
+		options.checkTimeout = computeCheckTimeout(files)
+	}
 	if options.checkTimeout > 0 {
 		options.isBlocking = false
 	}
-	if options.checkTimeout == 0 || options.checkID <= ids.SpeculativeCheck {
+	if options.checkTimeout == 0 || options.checkID == ids.AnonymousCheck {
 		r.quorum.startQuery(options, done)
 		return
 	}
