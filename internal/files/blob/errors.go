@@ -19,9 +19,6 @@ var ErrPeerFull = errors.New("peer site has no space for the file")
 // errAbsent means that a file is certainly at neither site.
 var errAbsent = errors.New("file is at neither site")
 
-// errCopiesUnpinned means that a fetch has stored a file, and has then found too few copies.
-var errCopiesUnpinned = errors.New("too few nodes confirm the fetched copies")
-
 // errUncertain means that a partner could neither read a file nor rule it out.
 var errUncertain = errors.New("partner has no answer for the file")
 

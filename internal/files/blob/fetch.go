@@ -9,6 +9,7 @@ import (
 
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/files/transfer"
 	"serafin.example/store/internal/net/transport"
@@ -135,7 +136,9 @@ func (p *PeerReplicator) fetchForRequest(ctx context.Context, key ids.FileKey, r
 
 // isOutdatedFailure reports whether a flight that began at startTime has failed for a cause that a later flight may not meet.
 func isOutdatedFailure(err error, startTime, requestTime time.Time) bool {
-	return (errors.Is(err, errAbsent) || errors.Is(err, errCopiesUnpinned)) && !startTime.After(requestTime)
+	// The copies that an earlier flight has stored may have been found damaged since, even by this request.
+	failure, isProblem := errors.AsType[*problem.Error](err)
+	return (errors.Is(err, errAbsent) || isProblem && failure.Reason == problem.ReasonNoQuorum) && !startTime.After(requestTime)
 }
 
 // fetchFiles returns each file's error. As in fetchForRequest, errAbsent comes from a search after requestTime.

@@ -90,7 +90,7 @@ func (p *PeerReplicator) storeFetchedFile(ctx context.Context, key ids.FileKey, 
 		err = writeFile(origins[key])
 	}
 	if err == nil && len(origins) > 0 && len(p.confirmFetchedFiles(ctx, keys, isFromPeer)) > 0 {
-		return newFileUnavailableError(key, errCopiesUnpinned)
+		return newNoAnswerError(key)
 	}
 	return err
 }
