@@ -829,3 +829,17 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | PM3 | fixed | `TestSuspensionDoesNotEndTheGracePeriodOfTheCleanupTracker` | [cleanup-tracker-interruptions](bugs/cleanup-tracker-interruptions.md) |
 | PM4 | open | `TestFrequentRestartsDoNotHoldBackTheErasureReport` | [cleanup-tracker-interruptions](bugs/cleanup-tracker-interruptions.md) |
 | PA2 | fixed | `TestResumedSiteCreatesNoKeyInDoubtUnderItsOldTakeover`, `TestTakeoverFreesNoKeyWhileThePeerRunsAgain`, `TestKeyInDoubtNeedsAnAnswerOfTheWitnessThatFollowsItsArrival`, `TestKeyInDoubtIsFreeOnlyIfTheAbsentGroupCannotHaveAcceptedIt` | [resumed-site-trusts-old-takeover](bugs/resumed-site-trusts-old-takeover.md) |
+| PL1 | open | `TestRestoredSiteWithUncomparedDisksClaimsNoCompleteness` | [uncompared-disks-are-confirmed](bugs/uncompared-disks-are-confirmed.md) |
+| PN2 | fixed | `TestHTTP2DiscardsASteadyBodyButNoTrickle` | [early-refusal-over-http2](bugs/early-refusal-over-http2.md) |
+| PN4 | fixed | `TestFeedMarksOnlyTheSecondCreateOfAKeyAfterACut` | [both-creates-are-duplicates](bugs/both-creates-are-duplicates.md) |
+| PP1 | fixed | `TestScanOfRelease03IsRefusedAtVersion6` | [old-backup-program-drops-retention-start](bugs/old-backup-program-drops-retention-start.md) |
+| PP2 | fixed | `TestNoRootIsDeletedWhileRelease03CanOpenTheRepository` | [old-backup-program-drops-retention-start](bugs/old-backup-program-drops-retention-start.md) |
+| PP3 | fixed | `TestFeedHasMoreWhileAnExpressCopyIsAheadOfTheMirror` | [feed-end-in-a-catch-up](bugs/feed-end-in-a-catch-up.md) |
+| PP4 | fixed | `TestImportIsComparedWithTheAgreedTime` | [import-judged-by-one-clock](bugs/import-judged-by-one-clock.md) |
+| PP5 | fixed | `TestKeyInDoubtOfAnEarlierAttemptDoesNotShowThatARowIsAbsent` | [client-after-a-refused-attempt](bugs/client-after-a-refused-attempt.md) |
+| PP6 | fixed | `TestUploadToTheOtherSiteObeysRetryAfter` | [client-after-a-refused-attempt](bugs/client-after-a-refused-attempt.md) |
+| PP7 | fixed | `TestUploadStreamLeavesAStoppingNode`, `TestRefusalOverHTTP2LeavesTheStreamUnread` | [client-after-a-refused-attempt](bugs/client-after-a-refused-attempt.md) |
+| PP8 | fixed | `TestFeedTextNamesTheDuplicate` | [small-gaps-around-the-feed](bugs/small-gaps-around-the-feed.md) |
+| PP9 | fixed | `TestHAProxyPassesTheLongestCursorOfTheDefaultShardCount` | [small-gaps-around-the-feed](bugs/small-gaps-around-the-feed.md) |
+| PP10 | fixed | none (docs only) | [small-gaps-around-the-feed](bugs/small-gaps-around-the-feed.md) |
+| PP11 | fixed | `TestNodeThatStartsBelowVersion6FindsAQuotaWhoseNoticeItMissed` | [restarted-node-misses-quota-in-upgrade](bugs/restarted-node-misses-quota-in-upgrade.md) |

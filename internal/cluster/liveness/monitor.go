@@ -204,7 +204,8 @@ func (m *Monitor) advanceTick() {
 		m.copyOwnVerdicts(d)
 		d.peer.recordTraffic(m.options.Transport.TakePeerTraffic())
 		d.advanceTick(clockTick)
-		m.options.Transport.SetTimeoutExtension(time.Duration(d.starvation.schedulingDelay.getExtensionTicks()) * tickInterval)
+		delay := &d.starvation.schedulingDelay
+		m.options.Transport.SetTimeoutExtension(time.Duration(delay.getExtensionTicks())*tickInterval, delay.isRepeated())
 	})
 }
 

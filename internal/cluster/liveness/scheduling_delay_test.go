@@ -3,6 +3,8 @@ package liveness
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // runNodesInTurn resumes each node of site a alone for 700 ms, and checks condition at it.
@@ -58,4 +60,17 @@ func TestOnePauseAndAnEndedSchedulingDelayExtendNoTimeout(t *testing.T) {
 	s.runFor(time.Second)
 	s.setPaused(true, s.sites[siteA][0])
 	s.requireWithin(420*ms, siteA, findsDown(s.sites[siteA][0]))
+}
+
+func TestOnePauseOfAnyLengthIsNoRepeatedDelay(t *testing.T) {
+	for delayTicks := range 100 {
+		var delay schedulingDelay
+		delay.recordLateTick(delayTicks)
+		delay.recordLateTick(2 * minSchedulingDelayTicks)
+		require.False(t, delay.isRepeated(), "a pause of %d ticks", delayTicks)
+		for range outageTicks {
+			delay.recordLateTick(minSchedulingDelayTicks)
+		}
+		require.True(t, delay.isRepeated())
+	}
 }

@@ -69,6 +69,7 @@ type Transport struct {
 	traffic           trafficCounters
 	// timeoutExtension is a time.Duration.
 	timeoutExtension atomic.Int64
+	isDelayRepeated  atomic.Bool
 
 	mutex    sync.RWMutex
 	outbound map[route]*connection
