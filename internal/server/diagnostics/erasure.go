@@ -14,11 +14,15 @@ import (
 
 // ErasureReport describes the oldest purge whose bytes a node or the archive of a site may still hold.
 type ErasureReport struct {
+	// OldestPurgeTime is the Unix epoch while the oldest purge is unknown.
 	OldestPurgeTime time.Time `json:"oldest_purge_at"`
 	// IsLate means that the erasure may miss its deadline.
 	IsLate bool `json:"late"`
 	// Obstacle is the first known cause of a delay.
 	Obstacle string `json:"obstacle,omitempty"`
+
+	// knownPurgeTime is that of the oldest purge that a shard has reported.
+	knownPurgeTime time.Time
 }
 
 // GetOldestPurgeTime covers the disks and the archive, for the shards that the node leads. It is zero if all their purges are erased.
@@ -66,8 +70,9 @@ func buildErasureReport(site *SiteReport, samples []*NodeSample, shardCount int,
 			report.IsLate = report.IsLate || now.Sub(purgeTime).Seconds() > sample.Erasure.WarningAgeSeconds
 		}
 	}
+	report.knownPurgeTime = report.OldestPurgeTime
 	if doubt := describeErasureDoubt(samples, shardCount); doubt != "" {
-		report.OldestPurgeTime, report.Obstacle = cmp.Or(report.OldestPurgeTime, now.UTC().Truncate(time.Second)), cmp.Or(report.Obstacle, doubt)
+		report.OldestPurgeTime, report.Obstacle = time.Unix(0, 0).UTC(), cmp.Or(report.Obstacle, doubt)
 	}
 	if report.OldestPurgeTime.IsZero() {
 		return nil
@@ -100,7 +105,7 @@ func findErasureObstacle(site *SiteReport, samples []*NodeSample) string {
 func (l *findingList) addErasureFinding(site *SiteReport) {
 	if report := site.Erasure; report != nil && report.IsLate {
 		l.addFinding(SeverityWarning, "erasure_late", "Remove the cause. Start a node that is down, or decommission it and destroy its disk.",
-			"Site %s has not erased a purge of %s: %s.", site.Site, report.OldestPurgeTime.Format(time.RFC3339), cmp.Or(report.Obstacle, "a pass or the cleanup is slow"))
+			"Site %s has not erased a purge of %s: %s.", site.Site, report.knownPurgeTime.Format(time.RFC3339), cmp.Or(report.Obstacle, "a pass or the cleanup is slow"))
 	}
 }
 
