@@ -1,9 +1,11 @@
 package virtual
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
@@ -12,6 +14,7 @@ import (
 	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
+	"serafin.example/store/test/virtualcluster"
 )
 
 const slowErasureDeadline, longGracePeriod = 3 * time.Minute, 45 * time.Second
@@ -71,6 +74,29 @@ func TestSnapshotFromBeforeTheFirstPassMakesAPurgePendingAgain(t *testing.T) {
 		f.requireTruthfulStatus()
 		f.InjectFaults("rollback a2", "start a2")
 		f.WaitForSuccess("a2", f.NewCreate(history.NewFile(100)))
+		f.requireTruthfulStatus()
+	})
+}
+
+func TestRestoreOfTheFilesAloneMakesAPurgePendingAgain(t *testing.T) {
+	runSlowErasureTest(t, func(t *testing.T, f *erasureFixture) {
+		const filesDirectory = virtualcluster.DataDirectory + "/files"
+		node, snapshot := listMarkerHolders(t, f.Scenario, "a", f.markers...)[0], vfs.NewMem()
+		require.NoError(t, f.Virtual.AccessDisks(node, func(disk vfs.FS) error {
+			_, err := vfs.Clone(disk, snapshot, filesDirectory, filesDirectory)
+			return err
+		}))
+		require.NotEmpty(t, scenario.FindMarkerFiles(snapshot, filesDirectory, f.markers...))
+		f.purgeEnvelope()
+		f.requireTruthfulStatus()
+		f.InjectFaults("stop " + node)
+		require.NoError(t, f.Virtual.AccessDisks(node, func(disk vfs.FS) error {
+			removeErr := disk.RemoveAll(filesDirectory)
+			_, err := vfs.Clone(snapshot, disk, filesDirectory, filesDirectory)
+			return errors.Join(removeErr, err)
+		}))
+		f.InjectFaults("start " + node)
+		f.WaitForSuccess(node, f.NewCreate(history.NewFile(100)))
 		f.requireTruthfulStatus()
 	})
 }

@@ -23,7 +23,7 @@ type deleteCounter struct {
 	// mutex guards value and the files.
 	mutex syncutil.ChannelMutex
 	value uint64
-	// isOutdated is set by a delete.
+	// isOutdated is set by a delete, and by EraseDeletedFiles.
 	isOutdated atomic.Bool
 }
 
@@ -40,14 +40,18 @@ func (s *Store) readDeleteCounter(path string) uint64 {
 }
 
 // loadDeleteCounter must follow loadWatermark.
-func (s *Store) loadDeleteCounter(outerPath string) {
+func (s *Store) loadDeleteCounter(outerPath string, onRestore func() error) {
 	if s.deletes.outerPath = outerPath; outerPath == "" {
 		return
 	}
 	inner, outer := s.readDeleteCounter(s.disk.getPath(deleteCounterFile)), s.readDeleteCounter(outerPath)
 	if inner < outer {
 		slog.Warn("the files are older than the rest of the data directory; all copies count as restored", "directory", s.disk.directory)
-		if err := s.MarkRestored(); err != nil {
+		err := s.MarkRestored()
+		if onRestore != nil {
+			err = errors.Join(err, onRestore())
+		}
+		if err != nil {
 			// A full disk must not stop the start. The counters stay as they are, so the next start finds the restore again.
 			slog.Warn("the restore of the files is marked only in memory", "error", err)
 			s.restore.saved.Store(&watermark{unixMicro: s.restore.openUnixMicro})

@@ -16,6 +16,9 @@ func (s *Store) EraseDeletedFiles(ctx context.Context) (firstErr error) {
 	if err := s.index.packs.loadStates(); err != nil {
 		return err
 	}
+	// A copy of the directory from between a delete and its compaction has the file's bytes too.
+	defer s.saveDeleteCounterOrWarn()
+	defer s.deletes.isOutdated.Store(true)
 	for _, id := range s.index.packs.listPacks(packID{}) {
 		if err := s.erasePack(ctx, id); err != nil && firstErr == nil {
 			firstErr = fmt.Errorf("compact %s: %w", s.disk.getPackPath(id, ids.FileKey{}), err)

@@ -53,6 +53,8 @@ type Options struct {
 	Directory string
 	// DeleteCounterPath is a file outside Directory, by which Open detects a restore of Directory alone. It may be empty.
 	DeleteCounterPath string
+	// OnRestore is called by an Open that detects such a restore. After an error the next Open detects it again. It may be nil.
+	OnRestore func() error
 	// Log makes small batches durable. Without it each one syncs its pack. The caller closes it after the Store.
 	Log *wal.Log
 	// OnFatal is called at most once, after a failed sync or when the index is found damaged. No write
@@ -197,7 +199,7 @@ func openStore(options Options, limits limits) (_ *Store, err error) {
 	}
 	s.loadWatermark()
 	s.loadClockLags()
-	s.loadDeleteCounter(options.DeleteCounterPath)
+	s.loadDeleteCounter(options.DeleteCounterPath, options.OnRestore)
 	s.startCommitter(checkpointer, options.Log, redo, lock)
 	return s, nil
 }

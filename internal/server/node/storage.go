@@ -58,6 +58,7 @@ func (n *node) openFileStore() (*pack.Store, error) {
 	return pack.Open(pack.Options{
 		FS: n.environment.FS, Log: n.log, Directory: filepath.Join(n.dataDirectory, "files"), OnFatal: n.stopProcess, Background: n.background,
 		DeleteCounterPath: filepath.Join(n.dataDirectory, "file-delete-counter"),
+		OnRestore:         func() error { return erasure.DiscardWatermark(n.environment.FS, n.getErasurePath()) },
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 
@@ -101,6 +102,14 @@ type Service struct {
 // MarkDiskNew is for a data directory that was empty at this start.
 func MarkDiskNew(fs vfs.FS, progressPath string) error {
 	return atomicfile.WriteJSONTo(fs, progressPath, progress{IsDiskNew: true}, atomicfile.Sync)
+}
+
+// DiscardWatermark is for a node whose files were restored, and so may hold any purge. It must precede New, and needs no free space.
+func DiscardWatermark(fs vfs.FS, progressPath string) error {
+	if err := fs.Remove(progressPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("discard the erasure watermark: %w", err)
+	}
+	return atomicfile.SyncPath(fs, fs.PathDir(progressPath))
 }
 
 // New registers the handlers. The node must have joined its site.
