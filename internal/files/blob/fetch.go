@@ -136,9 +136,11 @@ func (p *PeerReplicator) fetchForRequest(ctx context.Context, key ids.FileKey, r
 
 // isOutdatedFailure reports whether a flight that began at startTime has failed for a cause that a later flight may not meet.
 func isOutdatedFailure(err error, startTime, requestTime time.Time) bool {
-	// The copies that an earlier flight has stored may have been found damaged since, even by this request.
+	// The copies that an earlier flight has read or stored may have been found damaged since, even by this request.
 	failure, isProblem := errors.AsType[*problem.Error](err)
-	return (errors.Is(err, errAbsent) || isProblem && failure.Reason == problem.ReasonNoQuorum) && !startTime.After(requestTime)
+	hasOtherCause := errors.Is(err, errUncertain) || errors.Is(err, errArchiveFailed) || errors.Is(err, ErrPeerGone)
+	hasLostCopies := isProblem && !hasOtherCause && (failure.Reason == problem.ReasonNoQuorum || failure.Reason == problem.ReasonFileUnavailable)
+	return (errors.Is(err, errAbsent) || hasLostCopies) && !startTime.After(requestTime)
 }
 
 // fetchFiles returns each file's error. As in fetchForRequest, errAbsent comes from a search after requestTime.
