@@ -125,7 +125,7 @@ Two scenarios give the sites different numbers of voters. One has anchor files, 
 11. Until an operator confirms a loss, a shard that waits for nothing has every step that a client has seen, except after such a restore. Missing voters are replaced, and `site recover` also runs without a flag ([former voters](former-voters.md)).
 
 The scenario `purges` ends chains with a purge, which no grant makes final, and merges it by `merge.NeedsPurge`. Invariants 1 and 2 then show a purged envelope that returns.
-A tombstone also ends the steps of other branches, so invariants 4 and 7 exempt those. A tombstone keeps its chain in place of feed rows, and holds are omitted.
+A tombstone also ends the steps of other branches, so invariant 4 exempts those after a reported loss. A tombstone keeps its chain in place of feed rows, and holds are omitted.
 
 Invariants 1 and 2 exclude the steps of a disk that the shard or an operator has given up, and everything after `site recover` on old disks.
 Invariant 4 includes them. Invariants 5 and 6 end when an operator gives up state.

@@ -72,7 +72,7 @@ func (a *diskAnchor) compareDisk(history *History, counter uint64, shardCount in
 		}
 	}
 	if isLost || counter == 0 {
-		a.recordLostDisk()
+		a.recordLostDisk(continuityLost)
 	}
 }
 

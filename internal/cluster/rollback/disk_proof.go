@@ -18,6 +18,8 @@ const (
 	continuityGap
 	// continuityLost means that the node has also lost that disk, or started on an old copy of it.
 	continuityLost
+	// continuityOldCopy is continuityLost for an old copy that only an observer has detected.
+	continuityOldCopy
 )
 
 // shardRecord is a shard's record in the anchor.
@@ -35,12 +37,12 @@ func (a *diskAnchor) updateShard(shard ids.Shard, update func(*shardRecord)) {
 	}
 }
 
-// recordLostDisk follows the finding that the node's disk lacks writes.
-func (a *diskAnchor) recordLostDisk() {
+// recordLostDisk follows the finding that the node's disk lacks writes. finding is continuityLost or continuityOldCopy.
+func (a *diskAnchor) recordLostDisk(finding continuity) {
 	for shard := range ids.Shard(len(a.shards)) {
 		a.updateShard(shard, func(record *shardRecord) {
 			if record.continuity == continuityGap {
-				record.continuity = continuityLost
+				record.continuity = finding
 			}
 		})
 	}
@@ -76,6 +78,8 @@ func (t *Tracker) GetDiskProof(shard ids.Shard, closedDetachNumber uint64, isRep
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch record := t.anchor.shards[shard]; {
+	case record.continuity == continuityOldCopy:
+		return failover.ProofOldCopy
 	case record.lostDetachNumber > closedDetachNumber, record.continuity == continuityLost,
 		isReplicaDamaged && (record.detachNumber > closedDetachNumber || record.continuity == continuityGap):
 		return failover.ProofDiskLost

@@ -321,7 +321,7 @@ func (t *Tracker) updateVerdictLocked() (hasChanged bool) {
 	}
 	level := slog.LevelInfo
 	if verdict == Behind {
-		t.anchor.recordLostDisk()
+		t.anchor.recordLostDisk(continuityOldCopy)
 		level = slog.LevelError
 	}
 	slog.Log(context.Background(), level, "verdict on this node's disk changed",

@@ -3,6 +3,7 @@ package sitemap
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -33,15 +34,15 @@ func (v *verifier) waiveMissingVoters(ctx context.Context) time.Duration {
 		return noTimeout
 	}
 	var unverified []*multiraft.Group
-	areShardsConfirmed := true
-	for group := range v.iterateHostedGroups(v.cache.getRecord()) {
+	record, areShardsConfirmed := v.cache.getRecord(), true
+	for group := range v.iterateHostedGroups(record) {
 		if !group.IsVerified() {
 			unverified = append(unverified, group)
 		} else if group.GetID() != GroupID {
-			areShardsConfirmed = areShardsConfirmed && group.HasAppliedRestartEpoch() && v.options.GetShardTrust(ids.Shard(group.GetID())) != ShardUnconfirmed
+			areShardsConfirmed = areShardsConfirmed && group.HasAppliedRestartEpoch() && !v.needsDiskVerdict(ids.Shard(group.GetID()))
 		}
 	}
-	if len(unverified) == 0 && areShardsConfirmed {
+	if len(unverified) == 0 && areShardsConfirmed && v.isReconciled(record) {
 		v.awaitedDisks.Store(nil)
 		v.options.Recovery.MarkDiskChecked()
 		v.isDiskChecked = true
@@ -50,6 +51,18 @@ func (v *verifier) waiveMissingVoters(ctx context.Context) time.Duration {
 		v.waiveCoveredShards(ctx, v.waiveWithoutPeer(ctx, unverified))
 	}
 	return v.getRetryDelay()
+}
+
+// isReconciled reports whether record is the current map, and every replica that it omits has been removed. A quarantined
+// replica records whether its disk may be an old copy, which the disk no longer shows after MarkDiskChecked.
+func (v *verifier) isReconciled(record *MapRecord) bool {
+	return v.reconciledVersion.Load() == record.Version && v.cache.getRecord().Version == record.Version
+}
+
+// needsDiskVerdict reports whether shard id depends on the comparison of this disk's counters, which MarkDiskChecked ends.
+func (v *verifier) needsDiskVerdict(id ids.Shard) bool {
+	trust := v.options.GetShardTrust(id)
+	return trust == ShardUnconfirmed || trust == ShardAwaitsVoters && v.options.Recovery.GetDiskProof(id, math.MaxUint64) == failover.ProofPending
 }
 
 // waiveWithoutPeer returns the shards with missing voters that only the peer site can vouch for.

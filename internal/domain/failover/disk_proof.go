@@ -12,6 +12,8 @@ type DiskProof uint8
 const (
 	// ProofPending means that the node is down, or that its disk has not been compared yet.
 	ProofPending DiskProof = iota
+	// ProofOldCopy is ProofDiskLost for a restored machine that an observer's counter has convicted, possibly after its shard's cold start.
+	ProofOldCopy
 	// ProofDiskLost means that the node may have stored steps that neither its present disk nor the other site has.
 	ProofDiskLost
 	// ProofUnrefuted means that nothing shows a loss, but that the machine may be a restored copy, as after a power loss.
@@ -46,7 +48,7 @@ func DecideRequiredConfirmation(proofs []DiskProof, quorumSize int) OperatorConf
 		counts[proof]++
 	}
 	switch {
-	case counts[ProofPending]+counts[ProofDiskLost] >= quorumSize:
+	case counts[ProofPending]+counts[ProofOldCopy]+counts[ProofDiskLost] >= quorumSize:
 		return ConfirmsDataLoss
 	case counts[ProofPending] > 0 && len(proofs)-counts[ProofComplete] >= quorumSize:
 		// The pending node may have the only evidence that the others are restored copies.

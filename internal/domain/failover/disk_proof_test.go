@@ -18,6 +18,8 @@ func TestRequiredConfirmationCoversEveryQuorum(t *testing.T) {
 		"two dead machines":                 {[]DiskProof{ProofPending, ProofPending, ProofComplete}, 2, ConfirmsDataLoss},
 		"two dead machines of five":         {[]DiskProof{ProofPending, ProofPending, ProofComplete, ProofComplete, ProofComplete}, 3, ConfirmsNothing},
 		"a dead and a restored machine":     {[]DiskProof{ProofPending, ProofDiskLost, ProofComplete}, 2, ConfirmsDataLoss},
+		"two convicted machines":            {[]DiskProof{ProofOldCopy, ProofOldCopy, ProofComplete}, 2, ConfirmsDataLoss},
+		"a power loss and a convicted one":  {[]DiskProof{ProofOldCopy, ProofUnrefuted, ProofUnrefuted}, 2, ConfirmsNothing},
 		"two replaced machines":             {[]DiskProof{ProofDiskLost, ProofDiskLost, ProofComplete}, 2, ConfirmsDataLoss},
 		"a power loss":                      {[]DiskProof{ProofUnrefuted, ProofUnrefuted, ProofUnrefuted}, 2, ConfirmsNothing},
 		"a power loss and a dead machine":   {[]DiskProof{ProofPending, ProofUnrefuted, ProofUnrefuted}, 2, ConfirmsNewestDisks},

@@ -151,6 +151,15 @@ func (w *world) judgeGrants(s *site, answer crosssite.PeerAnswer, variant uint8)
 	}
 }
 
+// mayBeRestored reports whether the anchors of s may be copies. With exact proofs, only a lost last copy counts, so
+// that the wait for the verdicts hides no other mutation.
+func (w *world) mayBeRestored(s *site, variant uint8) bool {
+	if w.hasExactProofs {
+		return s.isOld && s.missingDisk == nil && s.formerVoters.unprovenCount > 0
+	}
+	return s.isOld && !w.hasAnchors || variant&areMachinesRebooted != 0
+}
+
 // countVoters assumes that the disk counters clear an old disk only if no operator vouches for it, and either the
 // witness is the sole observer, or the machines were restored whole from a copy that could make steps final alone.
 func (w *world) countVoters(s *site, variant uint8) crosssite.VoterCounts {
@@ -162,6 +171,9 @@ func (w *world) countVoters(s *site, variant uint8) crosssite.VoterCounts {
 	switch runningCount := counts.Total - counts.Missing; {
 	case variant&areCountersUnknown != 0:
 		// The leader has stopped waiting for the verdicts.
+		if w.mayBeRestored(s, variant) && w.mutation != uncomparedDiskIsTrusted {
+			counts.MayBeRestored = runningCount
+		}
 	case s.isOld && w.hasAnchors:
 		counts.Behind = runningCount
 	case variant&areMachinesRebooted != 0 && (!s.isOld || !s.isRecoveryRequested && (s.protocol.HasSoloGrant || s.protocol.HasDoubtfulPrivateEnvelopes() || w.restoresWholeMachines)):

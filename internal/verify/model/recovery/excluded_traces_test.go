@@ -16,6 +16,20 @@ func TestCreateWhoseWithdrawalWasDestroyedIsNotRestored(t *testing.T) {
 	require.False(t, w.sites[ids.SiteA].getStoredSteps().hasAll(createOfSiteB), "the key has a second envelope")
 }
 
+func TestMergeOfAnOlderSourceKeepsTheHoldForADownNode(t *testing.T) {
+	knownbug.ExpectFailure(t, "PL2", "b reads steps 1 of envelope 0")
+	w := model{budget: newBudget(2, 0)}.NewInitialState()
+	for _, next := range []action{
+		{actionDetach, ids.SiteB, 0}, {actionCreate, ids.SiteB, 0}, {actionInjectFault, ids.SiteB, uint8(faultOneDiskDamaged)}, {actionStep, ids.SiteB, 0},
+		{actionInjectFault, ids.SiteB, uint8(faultTwoDisksEmpty)}, {actionStopSourceNode, ids.SiteB, 0}, {actionSeed, ids.SiteB, 0}, {actionDetach, ids.SiteB, 0},
+		{actionGetGrant, ids.SiteB, 0}, {actionMergeHere, ids.SiteB, 0}, {actionReleaseSource, ids.SiteB, 0}, {actionCompare, ids.SiteB, isWitnessSilent | areCountersUnknown | isStopUnobserved},
+	} {
+		require.Contains(t, w.listActions(nil), next)
+		w.applyAction(next)
+		require.NoError(t, w.violation)
+	}
+}
+
 // forgottenConfirmation ends once site a has shown a step of site b, forgotten it in a restore, and been confirmed.
 var forgottenConfirmation = []action{
 	{actionCreate, ids.SiteB, 0}, {actionDetach, ids.SiteA, 0}, {actionIngest, ids.SiteA, 0}, {actionBackUp, ids.SiteA, 0},

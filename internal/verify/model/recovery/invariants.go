@@ -109,7 +109,10 @@ func (w *world) checkEnvelopes() error {
 			return fmt.Errorf("4: after healing, the sites hold envelope %d as %v and %v", index, a, b)
 		}
 		for siteIndex, stored := range []*envelope{a, b} {
-			available := stored.getAncestry() | w.getPurgedSteps(&w.sites[siteIndex])
+			available := stored.getAncestry()
+			if w.isLossReported {
+				available |= w.getPurgedSteps(&w.sites[siteIndex])
+			}
 			if !w.isAdmitted(&w.sites[siteIndex], index) {
 				available |= stored.branchSteps
 			}
@@ -152,7 +155,7 @@ func (w *world) checkRestoredCreate(s *site, index int) error {
 
 // checkLossReport checks invariant 7.
 func (w *world) checkLossReport() error {
-	if lost := w.everShown &^ w.untracedSteps &^ w.declaredSteps &^ w.sites[ids.SiteA].getStoredSteps() &^ w.getPurgedSteps(&w.sites[ids.SiteA]); lost != 0 && !w.isLossReported {
+	if lost := w.everShown &^ w.untracedSteps &^ w.declaredSteps &^ w.sites[ids.SiteA].getStoredSteps(); lost != 0 && !w.isLossReported {
 		return fmt.Errorf("7: after healing, steps %b are lost, and no loss was reported", lost)
 	}
 	return nil

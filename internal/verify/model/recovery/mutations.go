@@ -108,6 +108,7 @@ const (
 	replacedVoterIsForgotten mutation = "replaced-voter-is-forgotten"
 	lostDiskIsForgotten      mutation = "lost-disk-is-forgotten"
 	outdatedDiskIsUnrefuted  mutation = "outdated-disk-is-unrefuted"
+	uncomparedDiskIsTrusted  mutation = "uncompared-disk-is-trusted"
 	requestIsConfirmation    mutation = "request-is-confirmation"
 
 	partialChainIsServed mutation = "partial-chain-is-served"
