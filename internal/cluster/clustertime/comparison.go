@@ -82,11 +82,11 @@ func (c *Clock) GetEarliestReportedTime() time.Time {
 }
 
 // getContestedRange returns the part of the dispute that applies to tokens and links. One location contests a time that
-// two have confirmed only within its possible drift. The lag of a site that has started in isolation is no report.
+// two have confirmed only within the possible drift of either time. The lag of a site that has started in isolation is no report.
 func (e *estimate) getContestedRange() (contested dispute) {
 	for _, found := range e.locationDisputes {
-		if !e.isConfirmed || max(found.lag, found.lead) <= getMaxDrift(e.agreed, e.confirmationTime)+outvotingMargin {
-			contested = contested.mergeDispute(found)
+		if !e.isConfirmed || max(found.lag, found.lead) <= max(getMaxDrift(e.agreed, e.confirmationTime), found.maxDrift)+outvotingMargin {
+			contested = contested.mergeDispute(found.dispute)
 		}
 	}
 	if e.isConfirmed {

@@ -98,7 +98,7 @@ type estimate struct {
 	confirmationTime               time.Duration
 	// dispute includes all of locationDisputes.
 	dispute          dispute
-	locationDisputes map[ids.Site]dispute
+	locationDisputes map[ids.Site]locationDispute
 }
 
 func (e *estimate) getTime(now clock.Reading) time.Duration {

@@ -30,8 +30,10 @@ type simulatedProcess struct {
 	// clock is nil while the process is stopped.
 	clock                 *Clock
 	isPaused, isSuspended bool
-	reading               clock.Reading
-	slewPerRound          time.Duration
+	// partitionIndex is equal for the processes that reach each other.
+	partitionIndex int
+	reading        clock.Reading
+	slewPerRound   time.Duration
 }
 
 func (p *simulatedProcess) isRunning() bool { return p.clock != nil && !p.isPaused && !p.isSuspended }
@@ -147,7 +149,7 @@ func (s *simulation) runRound(p *simulatedProcess) {
 	for _, index := range s.random.Perm(len(s.processes)) {
 		if source := s.processes[index]; source != p {
 			var reply []byte
-			if source.isRunning() {
+			if source.isRunning() && source.partitionIndex == p.partitionIndex {
 				reply = source.clock.getOwnReport(source.clock.latest.Load(), source.reading).encodeReply()
 			}
 			started.sources = append(started.sources, source.node)
@@ -276,5 +278,61 @@ func TestRandomSuspensionOfOneSiteHidesNoDeadline(t *testing.T) {
 				}
 			})
 		}
+	})
+}
+
+// One process of the remaining site at a time restarts, so only its neighbors know the earlier rounds.
+func TestRandomRestartsKeepAWitnessOutvoted(t *testing.T) {
+	runSimulations(t, func(s *simulation) {
+		siteIndex := s.random.IntN(2)
+		site, witness := s.getLocation(siteIndex), s.getLocation(2)
+		s.startProcesses(s.processes...)
+		s.runRounds(s.random.IntN(2), nil)
+		pausedNodes := site[:s.random.IntN(2)]
+		s.setPaused(true, pausedNodes...)
+		offset := []time.Duration{day, -day, 8 * time.Second}[s.random.IntN(3)]
+		s.applyEvent(fmt.Sprint("step to ", offset), witness, func(p *simulatedProcess) { p.reading.Wall += offset })
+		s.runRounds(3, s.requireUndisputedTime)
+		s.applyEvent("stop", s.getLocation(1-siteIndex), func(p *simulatedProcess) { p.clock = nil })
+		s.setPaused(false, pausedNodes...)
+		for range 10 {
+			s.runRounds(1+s.random.IntN(5), s.requireUndisputedTime)
+			s.startProcesses(slices.Concat(site, witness)[s.random.IntN(clocksPerSite+1)])
+		}
+	})
+}
+
+// The isolated site has the older confirmation. Either its clocks are slewed, or the other site is suspended after the loss of the witness.
+func TestRandomClockFaultDuringAnIsolationHidesNoDeadline(t *testing.T) {
+	runSimulations(t, func(s *simulation) {
+		siteIndex := s.random.IntN(2)
+		isolatedSite, otherSite, isSlewed := s.getLocation(siteIndex), s.getLocation(1-siteIndex), s.random.IntN(3) == 0
+		s.startProcesses(s.processes...)
+		s.runRounds(2, s.requireUndisputedTime)
+		s.applyEvent("isolate", isolatedSite, func(p *simulatedProcess) { p.partitionIndex = 1 })
+		if isSlewed {
+			slew := time.Duration(2*s.random.IntN(2)-1) * maxSlewPerRound
+			s.applyEvent(fmt.Sprint("slew ", slew), isolatedSite, func(p *simulatedProcess) { p.slewPerRound = slew })
+		}
+		s.runRounds(s.random.IntN(150), nil)
+		s.applyEvent("stop", s.getLocation(2), func(p *simulatedProcess) { p.clock = nil })
+		if !isSlewed {
+			s.applyEvent("suspend", otherSite, func(p *simulatedProcess) { p.isSuspended = true })
+			s.runRounds(1+s.random.IntN(20), nil)
+			s.applyEvent("end suspension", otherSite, func(p *simulatedProcess) { p.isSuspended = false })
+		}
+		s.runRounds(s.random.IntN(5), nil)
+		s.applyEvent("heal", isolatedSite, func(p *simulatedProcess) { p.partitionIndex = 0 })
+		for range 5 {
+			s.runRounds(1+s.random.IntN(8), func(p *simulatedProcess) {
+				s.requireTrueTimeInBounds(p)
+				hasPassed, isDisputed := p.clock.JudgeDeadline(s.getTrueTime(-maxTimeError))
+				s.requireCondition(p, hasPassed || isDisputed, "an expired token is accepted")
+			})
+			s.startProcesses(s.processes[s.random.IntN(2*clocksPerSite)])
+		}
+		s.startProcesses(s.getLocation(2)...)
+		s.runRounds(2, s.requireTrueTimeInBounds)
+		s.runRounds(2, s.requireUndisputedTime)
 	})
 }

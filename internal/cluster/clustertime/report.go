@@ -18,8 +18,14 @@ const (
 	// fieldConfirmationTime is 0 for an unconfirmed time.
 	fieldConfirmationTime
 	fieldLead
-	fieldCount
+	// fieldFirstVerdict is followed by the others. Each is a verdictTime, which is negated for an outvoted location.
+	fieldFirstVerdict
+	fieldCount = fieldFirstVerdict + locationCount
 )
+
+const locationCount = 3
+
+var allLocations = [locationCount]ids.Site{ids.SiteA, ids.SiteB, ids.Witness.GetSite()}
 
 const fieldSize = 8
 
@@ -36,6 +42,11 @@ func (r *clockReport) encodeReply() (reply []byte) {
 	}
 	if r.isConfirmed {
 		fields[fieldConfirmationTime] = uint64(r.confirmationTime)
+	}
+	for index, verdict := range r.verdicts {
+		if fields[fieldFirstVerdict+index] = uint64(verdict.verdictTime); verdict.isOutvoted {
+			fields[fieldFirstVerdict+index] = uint64(-verdict.verdictTime)
+		}
 	}
 	for _, field := range fields {
 		reply = binary.BigEndian.AppendUint64(reply, field)
@@ -61,6 +72,9 @@ func decodeReply(node ids.NodeID, reply []byte, elapsed time.Duration) *clockRep
 	if fields[fieldAgreed] != 0 {
 		report.agreed, report.lead = new(getSample(fieldAgreed)), time.Duration(fields[fieldLead])
 		report.isConfirmed, report.confirmationTime = fields[fieldConfirmationTime] != 0, time.Duration(fields[fieldConfirmationTime])
+	}
+	for index, field := range fields[fieldFirstVerdict:] {
+		report.verdicts[index] = locationVerdict{verdictTime: time.Duration(field).Abs(), isOutvoted: time.Duration(field) < 0}
 	}
 	return report
 }

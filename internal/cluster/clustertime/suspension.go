@@ -30,6 +30,8 @@ type clockReport struct {
 	confirmationTime time.Duration
 	// lead is by how much the true time may be after agreed, by evidence that a restarted neighbor would lack.
 	lead time.Duration
+	// verdicts has the order of allLocations.
+	verdicts [locationCount]locationVerdict
 }
 
 // baseline is a report, with the time of its round.

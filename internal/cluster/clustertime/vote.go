@@ -22,6 +22,12 @@ const (
 // dispute bounds the true time by [agreed-lag, agreed+lead]. A deadline in that range is undecided.
 type dispute struct{ lag, lead time.Duration }
 
+// locationDispute is the dispute of one location. maxDrift is the greatest possible drift of its own confirmed times.
+type locationDispute struct {
+	dispute
+	maxDrift time.Duration
+}
+
 func (d dispute) mergeDispute(other dispute) dispute {
 	return dispute{max(d.lag, other.lag), max(d.lead, other.lead)}
 }
@@ -93,6 +99,7 @@ func findConfirmedTime(reports []clockReport) (time.Duration, bool) {
 
 // findCarriedTime returns the report whose confirmed time this process continues, or nil if no process has one.
 // It keeps its own unless another has a newer confirmation, because each adoption loses the latency of a reply.
+// It adopts no earlier time, which may have missed a suspension since its confirmation.
 func findCarriedTime(reports []clockReport) (carried *clockReport) {
 	own := &reports[0]
 	// A suspended process also reports a confirmed time, so a restarted one prefers that which its wall clock shows.
@@ -115,7 +122,7 @@ func findCarriedTime(reports []clockReport) (carried *clockReport) {
 				carried = report
 			}
 		case report.confirmationTime > carried.confirmationTime+minConfirmationGap &&
-			report.agreed.latest >= own.agreed.latest-getMaxDrift(own.agreed.latest, own.confirmationTime)-tolerance:
+			report.agreed.latest >= own.agreed.latest-tolerance:
 			carried = report
 		}
 	}
@@ -140,19 +147,40 @@ func decideTime(reports []clockReport) *estimate {
 	return nil
 }
 
-// outvotedLocations holds the locations whose wall clocks are known to be wrong. They dispute no time until they show it.
-type outvotedLocations map[ids.Site]bool
+// locationVerdict is the latest evidence on the wall clocks of a location. verdictTime is the agreed time of its round.
+type locationVerdict struct {
+	verdictTime time.Duration
+	isOutvoted  bool
+}
+
+// outvotedLocations tells which locations have wall clocks that are known to be wrong. They dispute no time until they show it.
+type outvotedLocations map[ids.Site]locationVerdict
+
+// mergeNeighborVerdicts takes the newer verdicts of this site's nodes, because this process may have missed their rounds.
+func (o outvotedLocations) mergeNeighborVerdicts(reports []clockReport, agreed time.Duration) {
+	for _, report := range reports[1:] {
+		if !report.isConfirmed || report.node.GetSite() != reports[0].node.GetSite() {
+			continue
+		}
+		for index, verdict := range report.verdicts {
+			if location := allLocations[index]; o[location].verdictTime < verdict.verdictTime && verdict.verdictTime <= agreed+tolerance {
+				o[location] = verdict
+			}
+		}
+	}
+}
 
 // judgeLocations takes the reports of a round and its result, which must be confirmed.
 func (o outvotedLocations) judgeLocations(reports []clockReport, agreed time.Duration) {
+	o.mergeNeighborVerdicts(reports, agreed)
 	supporters := findSupporters(reports, agreed)
 	for _, location := range findLocations(reports, func(report clockReport) bool {
 		return report.isWallRefuted() || len(supporters) > 1 && max(report.wall.earliest-agreed, agreed-report.wall.latest) > outvotingMargin
 	}) {
-		o[location] = true
+		o[location] = locationVerdict{verdictTime: agreed, isOutvoted: true}
 	}
 	for _, location := range supporters {
-		delete(o, location)
+		o[location] = locationVerdict{verdictTime: agreed}
 	}
 }
 
@@ -181,24 +209,31 @@ func (e *estimate) measureDispute(clocks []sample) (found dispute) {
 
 // setDisputes takes the reports of a round and the previous locationDisputes. Unless two locations show the agreed time,
 // each one that is not outvoted disputes it by its vote. That dispute lasts until a majority of its clocks votes again.
-func (e *estimate) setDisputes(reports []clockReport, outvoted outvotedLocations, previous map[ids.Site]dispute) {
+func (e *estimate) setDisputes(reports []clockReport, outvoted outvotedLocations, previous map[ids.Site]locationDispute) {
 	e.dispute.lead = e.findNeighborLead(reports)
 	if isConfirmedBy(reports, e.agreed) {
 		return
 	}
-	e.locationDisputes = map[ids.Site]dispute{}
+	e.locationDisputes = map[ids.Site]locationDispute{}
 	maps.Copy(e.locationDisputes, previous)
 	for _, location := range findLocations(reports, func(clockReport) bool { return true }) {
 		delete(e.locationDisputes, location)
 	}
 	votes := groupByLocation(reports, clockReport.getVote)
 	for location, clocks := range votes {
-		if e.locationDisputes[location] = e.measureDispute(clocks).mergeDispute(e.locationDisputes[location]); outvoted[location] {
+		found := e.locationDisputes[location]
+		found.dispute = e.measureDispute(clocks).mergeDispute(found.dispute)
+		for _, report := range reports {
+			if report.isConfirmed && report.node.GetSite() == location {
+				found.maxDrift = max(found.maxDrift, getMaxDrift(report.agreed.latest, report.confirmationTime))
+			}
+		}
+		if e.locationDisputes[location] = found; outvoted[location].isOutvoted {
 			delete(e.locationDisputes, location)
 		}
 	}
 	for _, found := range e.locationDisputes {
-		e.dispute = e.dispute.mergeDispute(found)
+		e.dispute = e.dispute.mergeDispute(found.dispute)
 	}
 	if !e.isConfirmed && len(votes) == 1 {
 		e.dispute.lag = e.agreed
