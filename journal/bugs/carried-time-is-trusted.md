@@ -15,7 +15,7 @@
 
 - A wall clock within the bound is a vote, and disputes the time, also for tokens. One outside it was stepped, and its location is outvoted until it shows the time again.
 - A confirmed time that is ahead by more than both bounds proves a suspension. It survives restarts, so it needs no baseline.
-- A node keeps its own confirmed time unless another has a newer confirmation. A restarted node takes that of its site. That of the other site is only a guess, unless its own site's wall clocks show it.
+- A node keeps its own confirmed time unless another has a newer confirmation and is not behind it ([PR2](isolated-site-adopts-suspended-time.md)). A restarted node takes that of its site. That of the other site is only a guess, unless its own site's wall clocks show it.
 - A site votes by two of its three selected clocks. A location's dispute lasts until such a majority votes again, or two locations agree.
 - No suspension is measured against an unconfirmed time, and a reply that took over 1 s is ignored.
 

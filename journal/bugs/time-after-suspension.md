@@ -122,6 +122,7 @@ A third run, at a load average of several hundred, had medians near 300 ms. Peak
 | An upload with an expired token is stored before its round ends. It gets 503, and cleanup deletes it. | The site was never paused | A second round trip for every upload |
 | A download or session read accepts a token that expired during a pause of over 8 days, until the first round ends. | The same | A round trip for every download |
 | No reachable process kept running | An isolated site that was never paused | It would refuse creates. |
+| A majority of one site stopped, with the outside process that answers first ([PO3](suspension-at-both-sites.md)) | Nothing was paused | A quorum of the other site in every round |
 | Most clocks stopped, at both sites | The clocks of the few other machines jumped | A minority of machines could stop both sites. |
 
 `TestIsolatedSiteBackdatesNoStepAfterASuspension` shows the third case, and is expected to fail.

@@ -19,7 +19,7 @@ const (
 type comparison struct {
 	ended     chan struct{}
 	callbacks []func()
-	// needsAllReplies keeps a majority that has been suspended from ending the round.
+	// needsAllReplies keeps a majority that has been suspended from ending the round, which then reads all clocks.
 	needsAllReplies bool
 }
 

@@ -27,6 +27,7 @@ const (
 type simulatedProcess struct {
 	node     ids.NodeID
 	endpoint *transport.Transport
+	siteSize int
 	// clock is nil while the process is stopped.
 	clock                 *Clock
 	isPaused, isSuspended bool
@@ -41,12 +42,12 @@ func (p *simulatedProcess) isRunning() bool { return p.clock != nil && !p.isPaus
 func (p *simulatedProcess) startProcess() {
 	p.isPaused = false
 	p.clock = &Clock{
-		options:   Options{Transport: p.endpoint, IsUp: func(ids.NodeID) bool { return true }, ReadClocks: func() clock.Reading { return p.reading }},
+		options:   Options{Transport: p.endpoint, GetNodes: func(site ids.Site) []ids.NodeID { return listSiteNodes(site, p.siteSize) }, IsUp: func(ids.NodeID) bool { return true }, ReadClocks: func() clock.Reading { return p.reading }},
 		processID: rand.Uint64() | 1, processStart: p.reading, outvoted: outvotedLocations{},
 	}
 }
 
-// simulation runs the rounds of seven processes, whose replies arrive in random order.
+// simulation runs the rounds of two sites and the witness, whose replies arrive in random order.
 type simulation struct {
 	t                 *testing.T
 	random            *rand.Rand
@@ -56,11 +57,20 @@ type simulation struct {
 	hasDelayedReplies bool
 }
 
-func runSimulations(t *testing.T, run func(*simulation)) {
+func listSiteNodes(site ids.Site, siteSize int) (nodes []ids.NodeID) {
+	for index := range siteSize {
+		nodes = append(nodes, ids.NewNodeID(site, uint16(index+1)))
+	}
+	return nodes
+}
+
+func runSimulations(t *testing.T, run func(*simulation)) { runSimulationsOfSize(t, clocksPerSite, run) }
+
+func runSimulationsOfSize(t *testing.T, siteSize int, run func(*simulation)) {
 	const seedCount = 40
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
-	network, nodes := transporttest.NewNetwork(t), slices.Concat(listNodes(ids.SiteA), listNodes(ids.SiteB), []ids.NodeID{ids.Witness})
+	network, nodes := transporttest.NewNetwork(t), slices.Concat(listSiteNodes(ids.SiteA, siteSize), listSiteNodes(ids.SiteB, siteSize), []ids.NodeID{ids.Witness})
 	var endpoints []*transport.Transport
 	for _, node := range nodes {
 		endpoints = append(endpoints, network.StartTransport(node))
@@ -68,7 +78,7 @@ func runSimulations(t *testing.T, run func(*simulation)) {
 	for seed := range uint64(seedCount) {
 		s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: right, events: []string{fmt.Sprint("seed ", seed)}}
 		for index, node := range nodes {
-			s.processes = append(s.processes, &simulatedProcess{node: node, endpoint: endpoints[index], reading: clock.Reading{Wall: right}})
+			s.processes = append(s.processes, &simulatedProcess{node: node, endpoint: endpoints[index], siteSize: siteSize, reading: clock.Reading{Wall: right}})
 		}
 		run(s)
 	}
@@ -84,7 +94,8 @@ func (s *simulation) applyEvent(name string, processes []*simulatedProcess, appl
 }
 
 func (s *simulation) getLocation(index int) []*simulatedProcess {
-	return s.processes[index*clocksPerSite : min((index+1)*clocksPerSite, len(s.processes))]
+	siteSize := len(s.processes) / 2
+	return s.processes[index*siteSize : min((index+1)*siteSize, len(s.processes))]
 }
 
 func (s *simulation) pickProcess() []*simulatedProcess {
@@ -129,7 +140,7 @@ func (s *simulation) runRounds(roundCount int, check func(*simulatedProcess)) {
 				p.reading.Wall += roundInterval + p.slewPerRound
 			}
 		}
-		for _, index := range s.random.Perm(2 * clocksPerSite) {
+		for _, index := range s.random.Perm(len(s.processes) - 1) {
 			if p := s.processes[index]; p.isRunning() {
 				if s.runRound(p); check != nil && p.clock.latest.Load() != nil {
 					check(p)
@@ -140,19 +151,18 @@ func (s *simulation) runRounds(roundCount int, check func(*simulatedProcess)) {
 }
 
 func (s *simulation) runRound(p *simulatedProcess) {
-	started := &startedRound{start: p.reading, doubtCount: p.clock.doubtCount.Load(), replies: make(chan *clockReport, len(s.processes))}
+	started := p.clock.planRound()
 	// A pause of this process delays the replies that are in flight.
 	var replyDelay time.Duration
 	if s.hasDelayedReplies && s.random.IntN(50) == 0 {
 		replyDelay = 10 * time.Second
 	}
 	for _, index := range s.random.Perm(len(s.processes)) {
-		if source := s.processes[index]; source != p {
+		if source := s.processes[index]; slices.Contains(started.sources, source.node) {
 			var reply []byte
 			if source.isRunning() && source.partitionIndex == p.partitionIndex {
 				reply = source.clock.getOwnReport(source.clock.latest.Load(), source.reading).encodeReply()
 			}
-			started.sources = append(started.sources, source.node)
 			started.replies <- decodeReply(source.node, reply, replyDelay)
 		}
 	}
@@ -335,4 +345,28 @@ func TestRandomClockFaultDuringAnIsolationHidesNoDeadline(t *testing.T) {
 		s.runRounds(2, s.requireTrueTimeInBounds)
 		s.runRounds(2, s.requireUndisputedTime)
 	})
+}
+
+// Two suspended nodes are a minority of their site, but can be a majority of the clocks that a round selects.
+func TestRandomSuspensionOfAMinorityOfEachSiteConfirmsNoTime(t *testing.T) {
+	for _, siteSize := range []int{5, 7} {
+		runSimulationsOfSize(t, siteSize, func(s *simulation) {
+			s.startProcesses(s.processes...)
+			s.runRounds(3, s.requireUndisputedTime)
+			s.setPaused(s.random.IntN(2) == 0, s.getLocation(2)...)
+			suspended := slices.Concat(s.getLocation(0)[:siteSize/2], s.getLocation(1)[:siteSize/2])
+			s.applyEvent("suspend", suspended, func(p *simulatedProcess) { p.isSuspended = true })
+			s.runRounds(12, s.requireUndisputedTime)
+			// The site round of the first request finds a neighbor that is ahead.
+			s.applyEvent("end suspension", suspended, func(p *simulatedProcess) {
+				p.isSuspended = false
+				p.clock.joinComparison(true, nil)
+			})
+			s.runRounds(2, func(p *simulatedProcess) {
+				agreed, isCertain := p.clock.ReadTime()
+				s.requireCondition(p, !isCertain || agreed.Sub(s.getTrueTime(0)).Abs() < maxTimeError, "a step is backdated")
+			})
+			s.runRounds(20, s.requireUndisputedTime)
+		})
+	}
 }

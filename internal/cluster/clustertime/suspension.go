@@ -14,8 +14,8 @@ const maxRateErrorDivisor = 10
 // clockReport holds the clocks of one process in one round.
 type clockReport struct {
 	node ids.NodeID
-	// isOnlySelectedClock means that the round has selected no other process of the node's site.
-	isOnlySelectedClock bool
+	// majoritySize is the majority of the clocks that the round has selected in the node's location. 0 means that of clocksPerSite.
+	majoritySize int
 	// processID is random, and 0 if the process has sent no uptime.
 	processID uint64
 	// uptime is measured by the steady clocks, which cannot be set.

@@ -66,7 +66,7 @@ func findLocations(reports []clockReport, isMatch func(clockReport) bool) (locat
 	matchCounts := map[ids.Site]int{}
 	for _, report := range reports {
 		if location := report.node.GetSite(); isMatch(report) {
-			if matchCounts[location]++; report.isOfWitness() || report.isOnlySelectedClock || matchCounts[location] == clocksPerSite/2+1 {
+			if matchCounts[location]++; report.isOfWitness() || matchCounts[location] == cmp.Or(report.majoritySize, clocksPerSite/2+1) {
 				locations = append(locations, location)
 			}
 		}

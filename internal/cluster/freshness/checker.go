@@ -6,6 +6,7 @@
 package freshness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -44,6 +45,8 @@ type Site interface {
 // Options configures a Checker.
 type Options struct {
 	Transport *transport.Transport
+	// Method defaults to methodGetVersions. Each Checker of a node needs its own.
+	Method transport.Method
 	// Sources has the same order on all nodes.
 	Sources          []Source
 	GetSite          func() Site
@@ -69,13 +72,17 @@ type Checker struct {
 type batch struct {
 	done chan struct{}
 	err  error
+	// needsQuorum means that a caller of ConfirmState has joined.
+	needsQuorum bool
+	callbacks   []func()
 }
 
 // NewChecker answers the rounds of other nodes from now on, so the sources must have caught up after a restart.
 // Rounds end with lifetime.
 func NewChecker(lifetime context.Context, options Options) *Checker {
+	options.Method = cmp.Or(options.Method, methodGetVersions)
 	c := &Checker{lifetime: lifetime, options: options, sources: options.Sources}
-	options.Transport.Handle(methodGetVersions, transport.ScopeSite, c.sources.answerQueries)
+	options.Transport.Handle(options.Method, transport.ScopeSite, c.sources.answerQueries)
 	return c
 }
 
@@ -94,9 +101,31 @@ func (c *Checker) ConfirmState(ctx context.Context) error {
 	}
 }
 
+// RequestRound is ConfirmState for a caller that must not block, and that continues without a quorum. The result is closed at
+// the end of the round, and is nil below clusterversion.CorrectedRules. onEnd, unless nil, is called after that, and must not block.
+func (c *Checker) RequestRound(onEnd func()) <-chan struct{} {
+	if !c.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	joined := c.scheduleNextBatch()
+	if onEnd != nil {
+		joined.callbacks = append(joined.callbacks, onEnd)
+	}
+	return joined.done
+}
+
 func (c *Checker) joinNextBatch() *batch {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	joined := c.scheduleNextBatch()
+	joined.needsQuorum = true
+	return joined
+}
+
+// scheduleNextBatch requires mutex.
+func (c *Checker) scheduleNextBatch() *batch {
 	if c.nextBatch == nil {
 		c.nextBatch = &batch{done: make(chan struct{})}
 	}
@@ -119,11 +148,14 @@ func (c *Checker) takeNextBatch() *batch {
 func (c *Checker) runRounds() {
 	for taken := c.takeNextBatch(); taken != nil; taken = c.takeNextBatch() {
 		maxTicksWithoutQuorum := maxTickCountWithoutQuorum
-		if c.hasLastRoundFailed {
+		if c.hasLastRoundFailed || !taken.needsQuorum {
 			maxTicksWithoutQuorum = maxTickCountAfterFailure
 		}
 		taken.err = c.runRound(maxTicksWithoutQuorum)
 		c.hasLastRoundFailed = taken.err != nil
 		close(taken.done)
+		for _, onEnd := range taken.callbacks {
+			onEnd()
+		}
 	}
 }

@@ -46,6 +46,9 @@ type OutsideOptions struct {
 	ListPeerTargets func() []ids.NodeID
 	// IsSiteIsolated reports whether the peer site and the witness are both known to be out of reach.
 	IsSiteIsolated func() bool
+	// RequestSiteRound is Checker.RequestRound. That round runs beside each outside round, because the process
+	// that answers may have been suspended together with this node.
+	RequestSiteRound func(onEnd func()) <-chan struct{}
 }
 
 // OutsideChecker compares the state of this node with one process outside its site. It is safe for concurrent use.
@@ -81,11 +84,14 @@ func NewOutsideChecker(lifetime context.Context, options OutsideOptions) *Outsid
 }
 
 // RequestRound returns a channel that is closed once this node has caught up with a reply that was requested after the
-// call, or has become isolated. onEnd, unless nil, is called after that, and must not block. The result is nil if the
-// node is isolated already, because it must accept creates, and below clusterversion.CorrectedRules.
+// call, or has become isolated. onEnd, unless nil, is called after that, and must not block. A node that is isolated
+// already must accept creates, so it only waits for RequestSiteRound. The result is nil below clusterversion.CorrectedRules.
 func (c *OutsideChecker) RequestRound(onEnd func()) <-chan struct{} {
-	if !c.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) || c.isIsolated() {
+	if !c.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) {
 		return nil
+	}
+	if c.isIsolated() {
+		return c.options.RequestSiteRound(onEnd)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -130,8 +136,12 @@ func (c *OutsideChecker) startRounds() {
 // finishBatch leaves taken open if this node cannot catch up or is stopping.
 func (c *OutsideChecker) finishBatch(taken *outsideBatch) {
 	var err error
+	siteRound := c.options.RequestSiteRound(nil)
 	if !c.isIsolated() {
 		err = c.runRound()
+	}
+	if siteRound != nil {
+		<-siteRound
 	}
 	<-c.roundSlots
 	if errors.Is(err, errOutsideTimeout) && !c.isUnanswered.Swap(true) {

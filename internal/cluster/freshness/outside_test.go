@@ -35,6 +35,7 @@ func startOutsideFixture(t *testing.T, version clusterversion.Version) *outsideF
 	f.OutsideChecker = NewOutsideChecker(t.Context(), OutsideOptions{
 		Transport: endpoint, Sources: []Source{f.own.getSource()},
 		ListPeerTargets: func() []ids.NodeID { return []ids.NodeID{peerNodes[0], peerNodes[1]} }, IsSiteIsolated: f.isSiteIsolated.Load,
+		RequestSiteRound: func(func()) <-chan struct{} { return nil },
 	})
 	return f
 }
@@ -95,4 +96,23 @@ func TestNodeWithoutOutsideRepliesWaitsOnceAndResumesItsRounds(t *testing.T) {
 
 func TestOlderClusterVersionHasNoOutsideRounds(t *testing.T) {
 	require.Nil(t, startOutsideFixture(t, clusterversion.ExtendedRules).RequestRound(nil))
+}
+
+// The witness has the same old state as the node, whose neighbors have a newer one.
+func TestOutsideRoundAlsoCatchesUpWithAQuorumOfTheSite(t *testing.T) {
+	for _, isSiteIsolated := range []bool{false, true} {
+		network, nodes := startSite(t, 5, clusterversion.Current)
+		ServeOutsideRounds(network.StartTransport(ids.Witness), new(testNode).getSource())
+		for _, node := range nodes[2:] {
+			node.version.Store(1)
+		}
+		checker := NewOutsideChecker(t.Context(), OutsideOptions{
+			Transport: nodes[0].options.Transport, Sources: []Source{nodes[0].getSource()}, RequestSiteRound: nodes[0].RequestRound,
+			ListPeerTargets: func() []ids.NodeID { return nil }, IsSiteIsolated: func() bool { return isSiteIsolated },
+		})
+		hasEnded := make(chan struct{})
+		require.NotNil(t, checker.RequestRound(func() { close(hasEnded) }))
+		<-hasEnded
+		require.EqualValues(t, 1, nodes[0].version.Load())
+	}
 }

@@ -16,7 +16,7 @@ const (
 	// maxTickCount is below the progress timeout of a request.
 	maxTickCount = 60
 	// maxTickCountWithoutQuorum applies while the members that are up are no quorum. It outlasts a false suspicion on a
-	// busy machine. maxTickCountAfterFailure replaces it if the previous round has failed.
+	// busy machine. maxTickCountAfterFailure replaces it if the previous round has failed, or no caller needs a quorum.
 	maxTickCountWithoutQuorum = 30
 	maxTickCountAfterFailure  = 2
 	callTimeout               = time.Second
@@ -102,7 +102,7 @@ func (r *round) callNodes(nodes []ids.NodeID) {
 			continue
 		}
 		r.pendingNodes = append(r.pendingNodes, node)
-		r.options.Transport.StartCall(node, transport.ChannelRequest, methodGetVersions, callTimeout, func(reply []byte, err error) {
+		r.options.Transport.StartCall(node, transport.ChannelRequest, r.options.Method, callTimeout, func(reply []byte, err error) {
 			r.outcomes <- outcome{node: node, reply: reply, err: err}
 		}, r.sources.encodeQueries(node))
 	}

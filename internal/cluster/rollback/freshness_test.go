@@ -52,7 +52,8 @@ func TestSiteThatIsRestoredWithItsMemoryCompletesNoOutsideRound(t *testing.T) {
 	endpoint := node.options.Transport
 	require.NoError(t, endpoint.GetClusterVersion().RaiseVersion(clusterversion.CorrectedRules))
 	checker := freshness.NewOutsideChecker(t.Context(), freshness.OutsideOptions{
-		Transport: endpoint, Sources: []freshness.Source{node.GetFreshnessSource()},
+		RequestSiteRound: func(func()) <-chan struct{} { return nil },
+		Transport:        endpoint, Sources: []freshness.Source{node.GetFreshnessSource()},
 		ListPeerTargets: func() []ids.NodeID { return nil }, IsSiteIsolated: func() bool { return false },
 	})
 	<-checker.RequestRound(nil)

@@ -40,6 +40,21 @@ func TestStepWaitsForAnOutsideRoundUnlessThePeerHasSentTheTime(t *testing.T) {
 	}
 }
 
+func TestForwardedStepWaitsForTheClocksOfItsOwnSite(t *testing.T) {
+	group, ended := newSitePair(t).groups[ids.SiteA], make(chan struct{})
+	state := group.replicas[0].machine
+	state.options.Clocks.RequestOutsideRound = func(func()) <-chan struct{} { return make(chan struct{}) }
+	state.options.Clocks.RequestSiteRound = func(func()) <-chan struct{} { return ended }
+	state.options.Clocks.ReadAgreedTime = func() (time.Time, bool) { return time.Now(), true }
+	logPosition, call := state.header.Protocol.LogPosition, decodeCall(encodeWriteCall(newLifecycleAppend(1, 0)))
+	call.Operations.TimeUnixMicro = time.Now().UnixMicro()
+	getReply := group.startCall(call)
+	require.Equal(t, logPosition, state.header.Protocol.LogPosition)
+	group.postEvent(func() { close(ended) })
+	group.pair.runEvents()
+	require.NotNil(t, getReply().Results[0].Receipt)
+}
+
 func TestNoStepIsAppendedAfterTheTokenDeadline(t *testing.T) {
 	for site := range ids.Site(2) {
 		pair := newSitePair(t)

@@ -6,16 +6,21 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/freshness"
+	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/server/api"
 )
 
 // startFreshnessChecker requires that the node is admitted and has fetched the key changes.
 func (n *node) startFreshnessChecker(lifetime context.Context) {
 	n.tenants.FetchQuotaRevisions(lifetime, n.shards.ReadQuotaRevisions())
-	n.freshness = freshness.NewChecker(lifetime, freshness.Options{
-		Transport: n.transport, IsUp: n.liveness.IsUp, IsDegraded: n.health.IsDegraded, IsIsolated: n.liveness.IsIsolated,
+	n.freshness = n.newSiteChecker(lifetime, transport.MethodFreshnessGetVersions,
+		n.evidence.GetFreshnessSource(), n.siteMap.GetFreshnessSource(), n.keys.GetFreshnessSource(), n.tenants.GetFreshnessSource())
+}
+
+func (n *node) newSiteChecker(lifetime context.Context, method transport.Method, sources ...freshness.Source) *freshness.Checker {
+	return freshness.NewChecker(lifetime, freshness.Options{
+		Transport: n.transport, Method: method, Sources: sources, IsUp: n.liveness.IsUp, IsDegraded: n.health.IsDegraded, IsIsolated: n.liveness.IsIsolated,
 		GetSite: func() freshness.Site { return n.siteMap.GetMap() },
-		Sources: []freshness.Source{n.evidence.GetFreshnessSource(), n.siteMap.GetFreshnessSource(), n.keys.GetFreshnessSource(), n.tenants.GetFreshnessSource()},
 	})
 }
 
@@ -30,10 +35,11 @@ func (n *node) isSeparated() bool {
 	return downCount > 1
 }
 
-// newOutsideChecker requires rollback.Tracker.Start. The witness has the same order of sources.
+// newOutsideChecker requires rollback.Tracker.Start and siteClockRounds. The witness has the same order of sources.
 func (n *node) newOutsideChecker(lifetime context.Context) *freshness.OutsideChecker {
 	return freshness.NewOutsideChecker(lifetime, freshness.OutsideOptions{
 		Transport: n.transport, Sources: []freshness.Source{n.evidence.GetFreshnessSource(), n.clock.GetFreshnessSource()},
+		RequestSiteRound: n.siteClockRounds.RequestRound,
 		ListPeerTargets: func() []ids.NodeID {
 			isGone := n.liveness.IsPeerSiteGone()
 			return slices.DeleteFunc(n.evidence.ListPeerFollowers(), func(node ids.NodeID) bool { return isGone || !n.liveness.IsUp(node) })
