@@ -21,6 +21,10 @@ func (s sample) agreesWith(value time.Duration) bool {
 	return s.earliest-tolerance <= value && value <= s.latest+tolerance
 }
 
+func (s sample) getDistance(value time.Duration) time.Duration {
+	return max(s.earliest-value, value-s.latest, 0)
+}
+
 // round holds the clocks that were read at about one moment.
 type round struct {
 	// clocks holds the wall clocks, and this process's first.

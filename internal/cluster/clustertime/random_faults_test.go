@@ -370,3 +370,17 @@ func TestRandomSuspensionOfAMinorityOfEachSiteConfirmsNoTime(t *testing.T) {
 		})
 	}
 }
+
+// No two locations confirm a time. The slewed node reaches both its neighbors, or one neighbor and one other location.
+func TestRandomSlewOfOneNodeMovesNoAgreedTime(t *testing.T) {
+	runSimulations(t, func(s *simulation) {
+		site, peerSite, witness := s.getLocation(0), s.getLocation(1), s.getLocation(2)
+		s.startProcesses(s.processes...)
+		s.runRounds(2, s.requireUndisputedTime)
+		stopped := [][]*simulatedProcess{slices.Concat(peerSite, witness), slices.Concat(peerSite, site[:1]), slices.Concat(witness, site[:1])}
+		s.applyEvent("stop", stopped[s.random.IntN(len(stopped))], func(p *simulatedProcess) { p.clock = nil })
+		slew := time.Duration(2*s.random.IntN(2)-1) * maxSlewPerRound
+		s.applyEvent(fmt.Sprint("slew ", slew), site[2:], func(p *simulatedProcess) { p.slewPerRound = slew })
+		s.runRounds(70, s.requireUndisputedTime)
+	})
+}

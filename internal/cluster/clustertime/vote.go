@@ -17,6 +17,8 @@ const (
 	outvotingMargin = 2 * tolerance
 	// minConfirmationGap separates a newer confirmation from that of a concurrent round.
 	minConfirmationGap = 2 * roundInterval
+	// maxNeighborDistance is the drift from which a node takes the time of a neighbor. A slewed clock needs several rounds from there to tolerance.
+	maxNeighborDistance = tolerance / 2
 )
 
 // dispute bounds the true time by [agreed-lag, agreed+lead]. A deadline in that range is undecided.
@@ -98,7 +100,7 @@ func findConfirmedTime(reports []clockReport) (time.Duration, bool) {
 }
 
 // findCarriedTime returns the report whose confirmed time this process continues, or nil if no process has one.
-// It keeps its own unless another has a newer confirmation, because each adoption loses the latency of a reply.
+// It keeps its own unless another has a newer confirmation or two clocks contradict it, because each adoption loses the latency of a reply.
 // It adopts no earlier time, which may have missed a suspension since its confirmation.
 func findCarriedTime(reports []clockReport) (carried *clockReport) {
 	own := &reports[0]
@@ -126,7 +128,42 @@ func findCarriedTime(reports []clockReport) (carried *clockReport) {
 			carried = report
 		}
 	}
+	if carried == own {
+		return cmp.Or(findSupportedNeighbor(reports), own)
+	}
 	return carried
+}
+
+// findSupportedNeighbor returns the neighbor whose confirmed time shows, together with a third clock, that this process's has drifted, or nil.
+// The third clock is that of another neighbor, or else the median outside the site. A neighbor that is behind by over tolerance may have been suspended.
+func findSupportedNeighbor(reports []clockReport) *clockReport {
+	ownTime := reports[0].agreed.latest
+	var neighbors []*clockReport
+	var outsideVotes []sample
+	for index, report := range reports[1:] {
+		if report.node.GetSite() != reports[0].node.GetSite() {
+			outsideVotes = append(outsideVotes, report.getVote())
+		} else if report.isConfirmed {
+			neighbors = append(neighbors, &reports[1+index])
+		}
+	}
+	for index, neighbor := range neighbors {
+		var third sample
+		switch {
+		case len(neighbors) > 1:
+			third = *neighbors[(index+1)%len(neighbors)].agreed
+		case len(outsideVotes) > 0:
+			third = findMedian(outsideVotes)
+		default:
+			return nil
+		}
+		neighborTime := neighbor.agreed.earliest
+		if neighbor.agreed.getDistance(ownTime) > maxNeighborDistance && neighbor.agreed.latest >= ownTime-tolerance &&
+			third.agreesWith(neighborTime) && third.getDistance(neighborTime) < third.getDistance(ownTime) {
+			return neighbor
+		}
+	}
+	return nil
 }
 
 // decideTime returns the time at the start of a round, or nil if a single clock could decide it. Once two locations have
