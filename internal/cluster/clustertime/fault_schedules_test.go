@@ -3,6 +3,8 @@ package clustertime
 import (
 	"testing"
 	"time"
+
+	"serafin.example/store/internal/base/ids"
 )
 
 func (s *simulation) startProcesses(processes ...*simulatedProcess) {
@@ -69,5 +71,16 @@ func TestResumedSiteTakesTheTimeOfRestartedPeers(t *testing.T) {
 		s.applyEvent("end suspension", s.getLocation(0), func(p *simulatedProcess) { p.isSuspended = false })
 		s.runRounds(1, s.requireTrueTimeInBounds)
 		s.runRounds(5, s.requireUndisputedTime)
+	})
+}
+
+func TestSiteWithMoreRunningClocksDoesNotSlewTheOtherSite(t *testing.T) {
+	runSimulations(t, func(s *simulation) {
+		s.startProcesses(s.processes[:2*clocksPerSite-1]...)
+		s.runRounds(2, s.requireUndisputedTime)
+		s.applyEvent("slew", s.getLocation(0), func(p *simulatedProcess) { p.slewPerRound = maxSlewPerRound })
+		s.runRounds(30, func(p *simulatedProcess) {
+			s.requireCondition(p, p.node.GetSite() == ids.SiteA || p.clock.GuessTime().Equal(s.getTrueTime(0)), "site b has left its right time")
+		})
 	})
 }

@@ -96,7 +96,14 @@ func findConfirmedTime(reports []clockReport) (time.Duration, bool) {
 	if agreeing == nil {
 		return 0, false
 	}
-	return findPreciseMedian(agreeing), true
+	median := findPreciseMedian(agreeing)
+	// A slewed site with more replies would otherwise move this site's time by up to tolerance, and the last confirmation is carried forward.
+	siteMedian := findMedian(groupByLocation(reports, clockReport.getWall)[reports[0].node.GetSite()])
+	if clamped := min(max(median, siteMedian.earliest), siteMedian.latest); (clamped-median).Abs() <= tolerance && isConfirmedBy(reports, clamped) &&
+		slices.Contains(findSupporters(reports, median), reports[0].node.GetSite()) {
+		return clamped, true
+	}
+	return median, true
 }
 
 // findCarriedTime returns the report whose confirmed time this process continues, or nil if no process has one.
