@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"encoding/json"
 	"errors"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/base/atomicfile"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/server/diagnostics"
 	"serafin.example/store/test/knownbug"
@@ -98,6 +100,29 @@ func TestRestoreOfTheFilesAloneMakesAPurgePendingAgain(t *testing.T) {
 		f.InjectFaults("start " + node)
 		f.WaitForSuccess(node, f.NewCreate(history.NewFile(100)))
 		f.requireTruthfulStatus()
+	})
+}
+
+// A repair withdraws the watermark only if the store's clock is past the stored search time.
+func TestKillLeavesNoSearchTimeAheadOfTheStoreClock(t *testing.T) {
+	runSlowErasureTest(t, func(t *testing.T, f *erasureFixture) {
+		readSearchTime := func() time.Time {
+			var stored struct {
+				SearchTime time.Time `json:"search_time"`
+			}
+			require.NoError(t, f.Virtual.AccessDisks("a1", func(disk vfs.FS) error {
+				content, err := atomicfile.ReadFile(disk, virtualcluster.DataDirectory+"/erasure")
+				return errors.Join(err, json.Unmarshal(content, &stored))
+			}))
+			return stored.SearchTime
+		}
+		for deadline := time.Now().Add(slowErasureDeadline); readSearchTime().IsZero(); time.Sleep(100 * time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "a1 has stored no search")
+		}
+		searchTime := readSearchTime()
+		f.InjectFaults("kill a1", "start a1")
+		f.WaitForSuccess("a1", f.NewRead(f.envelopeID))
+		require.WithinRange(t, readSearchTime(), searchTime.Add(-slowErasureDeadline), searchTime.Add(-time.Second), "the clock restarts at the last write of a file")
 	})
 }
 

@@ -33,6 +33,9 @@ func (s *Store) GetTime() time.Time {
 	return time.UnixMicro(p.readClockLocked())
 }
 
+// GetOpenTime returns the time of the store's clock at Open, which a crash may have set back.
+func (s *Store) GetOpenTime() time.Time { return time.UnixMicro(s.restore.openUnixMicro) }
+
 func newProgress() *progress { return &progress{startTime: time.Now()} }
 
 func (p *progress) readClockLocked() int64 {

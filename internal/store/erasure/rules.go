@@ -66,6 +66,14 @@ func (p progress) inheritWatermark(siteWatermark time.Time) progress {
 	}
 }
 
+// limitSearchTime makes each repair of this run follow SearchTime, even if a crash has set the pack store's clock back to openTime.
+func (p progress) limitSearchTime(openTime time.Time) progress {
+	if p.SearchTime.After(openTime) {
+		p.SearchTime = openTime
+	}
+	return p
+}
+
 // withdrawWatermark is for a node that has received a purged file after its search. A pass is then due.
 func (p progress) withdrawWatermark(siteWatermark time.Time) progress {
 	if !p.IsInherited {

@@ -77,3 +77,11 @@ func TestSiteWatermark(t *testing.T) {
 		require.Equal(t, getDay(test.expectedDay), computeSiteWatermark(getDay(10), test.nodes), name)
 	}
 }
+
+func TestRepairAfterAClockSetbackFollowsTheStoredSearch(t *testing.T) {
+	searchTime := time.Unix(1000, 0)
+	stored, openTime := progress{ErasedBefore: time.Unix(900, 0), SearchTime: searchTime}, searchTime.Add(-time.Minute)
+	require.Equal(t, progress{ErasedBefore: stored.ErasedBefore, SearchTime: openTime}, stored.limitSearchTime(openTime))
+	require.Equal(t, stored, stored.limitSearchTime(searchTime.Add(time.Minute)))
+	require.Zero(t, progress{}.limitSearchTime(openTime))
+}

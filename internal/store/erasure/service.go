@@ -118,10 +118,11 @@ func New(options Options) *Service {
 	if content, err := atomicfile.ReadFile(options.FS, options.ProgressPath); err != nil || json.Unmarshal(content, &s.progress) != nil {
 		s.progress = progress{} // The next pass replaces a missing or damaged file.
 	}
-	wasDiskNew := s.progress.IsDiskNew
-	if s.progress = s.progress.inheritWatermark(options.SiteMap.GetMap().GetErasedBefore()); wasDiskNew {
+	stored := s.progress
+	s.progress = stored.inheritWatermark(options.SiteMap.GetMap().GetErasedBefore()).limitSearchTime(options.Packs.GetOpenTime())
+	if stored.IsDiskNew || s.progress.SearchTime.Before(stored.SearchTime) {
 		if err := s.storeProgressLocked(s.progress); err != nil {
-			slog.Warn("the first erasure watermark was not stored", "error", err)
+			slog.Warn("the erasure watermark was not stored at the start", "error", err)
 		}
 	}
 	options.Packs.SetDeleteObserver(s.examineDeletedCopies)
