@@ -39,6 +39,8 @@ type feedServer struct {
 	deadline time.Time
 
 	subscriptionTable
+
+	expressPositions expressPositionCache
 }
 
 // awaitedStep also ends its watches at deadline, so that their readers find out whether it holds back final steps.

@@ -41,3 +41,35 @@ func TestFeedHasMoreWhileAnExpressCopyIsAheadOfTheMirror(t *testing.T) {
 	reader.peer.isAbsent = true
 	require.False(t, readHasMore(), "a reader would poll without a pause until the outage ends")
 }
+
+func TestFeedHasMoreOnlyForTheTenantOfAnExpressCopy(t *testing.T) {
+	pair := newSitePair(t)
+	pair.storesAllRows = true
+	reader := pair.groups[ids.SiteB].replicas[0].leader
+	storeCopy := func(tenantName string, offset uint64) {
+		tenant := ids.NewTenant(tenantName)
+		key := ids.NewEnvelopeKey(tenant, ids.NewEnvelopeID(ids.SiteA, tenant, "key", 0))
+		pair.groups[ids.SiteB].postEvent(func() {
+			copied := &ExpressCopy{EnvelopeKey: key[:], Position: reader.protocol.MirrorPosition + offset}
+			reader.peer.express.handleExpress(&Express{EnvelopeKey: key[:], Copy: copied}, func(reply *Reply) { require.False(t, reply.IsRefused) })
+		})
+		pair.runEvents()
+	}
+	listTenantsWithMore := func() (names []string) {
+		for _, name := range []string{"early", "late", "idle"} {
+			tenant := ids.NewTenant(name)
+			if page, _ := reader.feed.readFeed(&FeedRequest{Tenant: tenant[:], AfterPositions: make([]uint64, 2), Limit: 1}); page.HasMore {
+				names = append(names, name)
+			}
+		}
+		return names
+	}
+	storeCopy("late", 9)
+	storeCopy("early", 5)
+	storeCopy("late", 4)
+	require.Equal(t, []string{"early", "late"}, listTenantsWithMore())
+	reader.feed.expressPositions = expressPositionCache{}
+	require.Equal(t, []string{"early", "late"}, listTenantsWithMore(), "a new leader loads the stored copies")
+	reader.protocol.MirrorPosition += 5
+	require.Equal(t, []string{"late"}, listTenantsWithMore())
+}

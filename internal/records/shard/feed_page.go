@@ -57,7 +57,7 @@ func (f *feedServer) readFeed(request *FeedRequest) (page *FeedPage, tentative *
 		p.addEvent(&FeedEvent{IsSkipped: true})
 	}
 	// The step of an express copy may have a two_site receipt, but gets its row only when the mirror reaches it.
-	if f.machine.header.ExpressPosition > f.protocol.MirrorPosition && !f.peer.isAbsent {
+	if !f.peer.isAbsent && f.hasCopyAheadOfMirror(p.tenant) {
 		p.page.HasMore = true
 	}
 	return p.page, tentative

@@ -147,6 +147,9 @@ func (f *feedServer) activateTenantWatches(tenant ids.Tenant) {
 
 // observeExpressCopy makes the tenant's long polls read the shard again, so that their has_more covers the copy.
 func (f *feedServer) observeExpressCopy(stored *ExpressCopy) {
+	if stored.Position > f.protocol.MirrorPosition {
+		f.loadExpressPositions().addCopy(stored)
+	}
 	tenant := ids.EnvelopeKey(stored.EnvelopeKey).GetTenant()
 	f.activateTenantWatches(tenant)
 	f.endWatches(tenant)
