@@ -7,13 +7,17 @@ All 12 keys made two envelopes, although no link was cut and the witness ran. Re
 
 **Cause.** A takeover frees a key in doubt until the peer returns. Only a report of the peer's shard showed a return, so the decision described the time before the pause.
 
-**Fix.** Such a create waits for a call that starts after its arrival. If the peer's site is gone, the witness must still find it gone. Otherwise the peer's group must answer that it is empty, halted,
+**Fix.** Such a create waits for a call that starts after its arrival. If the peer's site is gone, the witness must still find it gone ([PT1](resumed-site-trusts-old-witness-silence.md) covers a silent witness). Otherwise the peer's group must answer that it is empty, halted,
 or unconfirmed and not detached. Any other result parks the create until the peer reports or the request times out. No replicated rule has changed, and a witness of release 0.3 counts as finding the site gone.
 
 **Tests.** `TestResumedSiteCreatesNoKeyInDoubtUnderItsOldTakeover` and `TestTakeoverFreesNoKeyWhileThePeerRunsAgain` fail without the fix. `absence_check_test.go` has the rules. The finder's script passes, also with late repeats.
 
 **Cost.** After a takeover, a marked repeat or an import takes one more round trip to the witness, which was not timed. It gets 503 `key_in_doubt` while the witness hears the other site behind a cut link,
 as in a cut without a takeover. It also waits for up to 2.5 s after the witness has started or has heard neither site. New keys are unaffected.
+
+PT4, which an independent tester of the fixes found, is a further cost. While a lost site is back only in part, a shard without a leader there answers no probe, so its marked repeats and imports get 503 `key_in_doubt`.
+Release 0.3 answers `single_site`. With three of five nodes back, that lasted until the site fenced itself after 30 s. By reading, it lasts until a machine returns or the operator fences the site if at most a tenth of the shards lack a leader.
+The refusal stays: that group may have accepted the key before it lost its leader, and its silence does not show otherwise.
 
 **Rejected on paper.** Committing the return that the witness has reported, or a denial: if that site then died again, its keys would wait until it is declared destroyed.
 

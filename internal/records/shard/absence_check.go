@@ -2,12 +2,16 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"serafin.example/store/internal/domain/failover"
 )
 
 // A Takeover frees a key in doubt only while the peer has not returned. This site may have been paused since it last
 // looked, so the evidence for that must be newer than the request (journal/bugs/resumed-site-trusts-old-takeover.md).
+
+// absenceProbeTimeout limits the probe of a site that is gone. A create may wait for two probes within its own timeout.
+const absenceProbeTimeout = 750 * time.Millisecond
 
 // absenceCheck lets the creates of a shard share one call at a time.
 type absenceCheck struct {
@@ -16,17 +20,16 @@ type absenceCheck struct {
 	isInFlight bool
 }
 
-// ensurePeerIsStillAbsent suspends o unless its absence check has passed, or no process outside the site can answer one.
+// ensurePeerIsStillAbsent suspends o unless its absence check has passed, or the peer is gone and the replica has no witness.
 func (s *operationScheduler) ensurePeerIsStillAbsent(o *operation) bool {
-	lacksWitness := s.machine.options.IsWitnessResponsive == nil || s.failover.isWitnessSilent()
-	if o.isPeerAbsenceConfirmed || s.peer.isGone() && lacksWitness {
+	if o.isPeerAbsenceConfirmed || s.peer.isGone() && s.machine.options.IsWitnessResponsive == nil {
 		return true
 	}
 	s.absenceCheck.waiters = append(s.absenceCheck.waiters, o.suspend())
 	return false
 }
 
-// startAbsenceCheck asks the witness about a site that is gone, and otherwise the peer's group, which was empty or suspended.
+// startAbsenceCheck asks the witness about a site that is gone, and the peer's group if the witness is silent or that group was empty or suspended.
 func (s *operationScheduler) startAbsenceCheck() {
 	check := &s.absenceCheck
 	check.waiters = slices.DeleteFunc(check.waiters, func(waiter suspension) bool { return !waiter.isCurrent() })
@@ -49,12 +52,19 @@ func (s *operationScheduler) startAbsenceCheck() {
 			}
 		}
 	}
+	if s.peer.isGone() && s.failover.isWitnessSilent() {
+		// Both conditions may date from before a pause of this site.
+		s.environment.CallPeer(&Call{IsProbe: true, Report: s.peer.newReport()}, absenceProbeTimeout, func(reply *Reply, err error) { finishCheck(err != nil || cannotAcceptKeys(reply)) })
+		return
+	}
 	if s.peer.isGone() {
 		s.environment.QueryGrants(func(grants failover.GrantState, err error) { finishCheck(err == nil && !grants.MayPeerSiteRun) })
 		return
 	}
-	s.peer.callPeer(&Call{IsProbe: true}, func(reply *Reply, _ error) {
-		// An unconfirmed group accepts new keys once it has detached.
-		finishCheck(reply != nil && (reply.IsEmpty || reply.IsHalted || reply.Report.GetIsSuspended() && !reply.Report.IsDetached))
-	})
+	s.peer.callPeer(&Call{IsProbe: true}, func(reply *Reply, _ error) { finishCheck(cannotAcceptKeys(reply)) })
+}
+
+// cannotAcceptKeys takes the reply to a probe, which may be nil. An unconfirmed group accepts new keys once it has detached.
+func cannotAcceptKeys(reply *Reply) bool {
+	return reply != nil && (reply.IsEmpty || reply.IsHalted || reply.Report.GetIsSuspended() && !reply.Report.IsDetached)
 }

@@ -79,3 +79,22 @@ func TestKeyInDoubtIsFreeOnlyIfTheAbsentGroupCannotHaveAcceptedIt(t *testing.T) 
 		require.Len(t, l.operations.appendQueue, test.expectedCount, name)
 	}
 }
+
+func TestKeyInDoubtNeedsAProbeOfThePeerWhileTheWitnessIsSilent(t *testing.T) {
+	for name, test := range map[string]struct {
+		reply         *Reply
+		err           error
+		expectedCount int
+	}{
+		"unreachable": {err: errors.New("timeout"), expectedCount: 1},
+		"empty":       {reply: &Reply{IsEmpty: true}, expectedCount: 1},
+		"running":     {reply: &Reply{Report: &Report{IsDetached: true}}},
+	} {
+		l, calls, submitRepeat := newLeaderWithPendingCalls(t)
+		l.peer.goneTime, l.machine.options.IsWitnessResponsive = l.now, func() bool { return false }
+		submitRepeat()
+		require.Empty(t, l.operations.appendQueue, name)
+		calls.peerCallbacks[0](test.reply, test.err)
+		require.Len(t, l.operations.appendQueue, test.expectedCount, name)
+	}
+}
