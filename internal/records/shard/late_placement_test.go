@@ -1,0 +1,30 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"serafin.example/store/internal/domain/custody"
+	"serafin.example/store/test/knownbug"
+)
+
+func TestLateRenewalKeepsHoldReleasedBesideAConcurrentPlacement(t *testing.T) {
+	knownbug.ExpectFailure(t, "PT2", "the late placement was accepted")
+	source, policy := custody.NewPlacementSource(), &custody.Policy{}
+	applyRequest := func(request *CustodyRequest, timeUnixMicro int64) (isAccepted bool) {
+		change, failure := request.ComputeChange(policy, timeUnixMicro)
+		policy = custody.Join(policy, change)
+		return failure == nil
+	}
+	newPlacement := func(name string) *CustodyRequest {
+		return &CustodyRequest{Action: CustodyAction_CUSTODY_ACTION_PLACE_HOLD, HoldName: name, Placement: source.NewPlacement(), SeenRevision: new(policy.GetRevision())}
+	}
+	require.True(t, applyRequest(newPlacement("x"), 1000))
+	release := &custody.Policy{Restrictions: []*custody.Restriction{policy.ReleaseRestriction(policy.FindHold("x"), true)}}
+	require.True(t, applyRequest(newPlacement("y"), 2000))
+	renewal := newPlacement("x")
+	require.True(t, applyRequest(&CustodyRequest{Action: CustodyAction_CUSTODY_ACTION_JOIN, Change: release}, 3000))
+	require.Equal(t, []string{"y"}, policy.ListHolds())
+	require.False(t, applyRequest(renewal, 4000), "the late placement was accepted")
+}
