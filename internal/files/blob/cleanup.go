@@ -49,6 +49,7 @@ func (r *LocalReplica) DeleteFiles(keys []ids.FileKey, condition pack.DeleteCond
 
 // EvictFiles is pack.Store.DeleteFiles for files that this site's archive holds.
 func (r *LocalReplica) EvictFiles(keys []ids.FileKey, condition pack.DeleteCondition) (isDeleted []bool, err error) {
+	condition.IsReferenced = true
 	return r.deleteCopies(keys, condition, &r.cleanup.evicted)
 }
 

@@ -3,6 +3,7 @@ package blob
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +50,31 @@ func TestFileDamagedOnAllReplicasIsRestoredFromThePeerSite(t *testing.T) {
 		require.False(t, answers[0].isHeld())
 		c.waitForReplicas(ids.SiteA, file)
 	})
+}
+
+// The third copy of a promotion can arrive after the renewal, and then keeps its unconfirmed origin until its eviction.
+func TestEvictionOfAPromotedCopyIsNoDeleteOfALateCopy(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	node := c.getNode(ids.SiteA, 1)
+	graceCutoff := node.packs.GetTime().Add(-time.Hour).Truncate(time.Microsecond)
+	// The copy times ascend, because GetDeletedRepairTime returns a maximum.
+	for _, testCase := range []struct {
+		name        string
+		copyTime    time.Time
+		deleteFiles func([]ids.FileKey, pack.DeleteCondition) ([]bool, error)
+		isRecorded  bool
+	}{
+		{"eviction after the grace period", graceCutoff.Add(-2 * time.Second), node.Local.EvictFiles, false},
+		{"delete after the grace period", graceCutoff.Add(-time.Second), node.Local.DeleteFiles, true},
+		{"eviction inside the grace period", graceCutoff.Add(time.Second), node.Local.EvictFiles, true},
+	} {
+		file, results := c.newFile(smallSize), make(chan error, 1)
+		node.packs.Put(file.Key, file.data, testCase.copyTime, pack.OriginDeleted, func(_ bool, err error) { results <- err })
+		require.NoError(t, <-results)
+		isDeleted, err := testCase.deleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64, UploadedBefore: graceCutoff})
+		require.NoError(t, err)
+		require.Equal(t, []bool{true}, isDeleted, testCase.name)
+		require.Equal(t, testCase.isRecorded, node.packs.GetDeletedRepairTime().Equal(testCase.copyTime), testCase.name)
+	}
 }

@@ -158,7 +158,7 @@ func (c *committer) verifyHeldCopy(r *request) {
 func (c *committer) planDelete(r *request) {
 	_, isInBatch := c.uploads[r.key]
 	if r.result = !isInBatch && c.store.meetsCondition(r.previous, r.condition); r.result {
-		c.store.recordDeletedCopy(r.previous)
+		c.store.recordDeletedCopy(r.previous, r.condition)
 		r.result = c.store.index.removeUnlessPinned(r.key, r.condition.Epoch, r.previous)
 	}
 	if r.result {

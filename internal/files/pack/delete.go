@@ -11,6 +11,8 @@ import (
 type DeleteCondition struct {
 	Epoch          uint64
 	UploadedBefore time.Time
+	// IsReferenced means that the caller has found an envelope that lists the file. It affects only GetDeletedRepairTime.
+	IsReferenced bool
 }
 
 // Pin is Stat, and makes Delete refuse the file at epoch and below, even if it arrives later.

@@ -86,7 +86,7 @@ func (t *packTable) requestErasure(id packID) {
 	}
 }
 
-// GetDeletedRepairTime returns the latest time at which a repair or a move has made a copy that this run has deleted.
+// GetDeletedRepairTime returns the latest time at which a repair or a move has made a copy that this run has deleted, other than by an eviction.
 func (s *Store) GetDeletedRepairTime() time.Time {
 	return time.UnixMicro(s.deletedRepairUnixMicro.Load())
 }
@@ -99,9 +99,11 @@ func (s *Store) TakeUnconfirmedKeys() (keys []ids.FileKey, hasOverflowed bool) {
 	return s.unconfirmedKeys.takeKeys(maxKeySetSize)
 }
 
-// recordDeletedCopy precedes the removal of e from the index.
-func (s *Store) recordDeletedCopy(e entry) {
-	if e.hasCopy() && e.origin != OriginUpload && e.uploadUnixMicro > s.deletedRepairUnixMicro.Load() {
+// recordDeletedCopy precedes the removal of e from the index. The copy of a referenced file belongs to no purge, but
+// a delayed request may have found the reference before a purge. So a copy that is not older than UploadedBefore counts.
+func (s *Store) recordDeletedCopy(e entry, condition DeleteCondition) {
+	isEvicted := condition.IsReferenced && e.uploadUnixMicro < condition.UploadedBefore.UnixMicro()
+	if e.hasCopy() && !isEvicted && e.origin != OriginUpload && e.uploadUnixMicro > s.deletedRepairUnixMicro.Load() {
 		s.deletedRepairUnixMicro.Store(e.uploadUnixMicro)
 	}
 }
