@@ -155,8 +155,9 @@ func (p *PeerReplicator) fetchFiles(ctx context.Context, files []ids.FileInfo, r
 		startTimes = append(startTimes, state.startTime)
 		return state
 	})
-	for index, err := range errs {
-		if isOutdatedFailure(err, startTimes[index], requestTime) {
+	// startTimes is shorter than errs if ctx ended before every flight had started.
+	for index, startTime := range startTimes {
+		if isOutdatedFailure(errs[index], startTime, requestTime) {
 			errs[index] = p.fetchForRequest(ctx, files[index].Key, requestTime, func(state *flight) error { return state.waitUntilFinished(ctx) })
 		}
 	}
