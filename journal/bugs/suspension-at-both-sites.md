@@ -16,7 +16,9 @@ The request's own freshness round cannot serve, because it runs at the node that
 
 **Tests.** `TestOutsideRoundAlsoCatchesUpWithAQuorumOfTheSite`, `TestForwardedStepWaitsForTheClocksOfItsOwnSite`, `TestRandomSuspensionOfAMinorityOfEachSiteConfirmsNoTime`.
 
-**Cost.** A forwarded action, and a write at an isolated site, wait for one or two round trips inside the site. A node runs one such round at a time, with a call to just over half of its site. It was not timed.
+**Cost.** A forwarded action, and a write at an isolated site, wait for one or two round trips inside the site. A node runs one such round at a time, with a call to just over half of its site.
+In `TestRequestsWaitForFewLocalHopsInSeries` a forwarded view, signature or seal waits for 2 more hops in series, so those limits rose by 2: from 8 to 10 for a view, and from 10 to 12 for the others.
+With that round disabled, the counts meet the old limits. A seal by hash keeps its limit of 12, and the limits of reads and of writes at their home are unchanged.
 While two machines of each large site have wrong wall clocks, some rounds read all clocks. No round trip between the sites is added.
 
 **Limit.** By reading, a step can still be backdated if a *majority* of its site is suspended together with the outside process that answers first.

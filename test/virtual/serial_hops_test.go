@@ -24,6 +24,9 @@ const (
 	hopSampleCount    = 2 * hopNodeCount
 	// echoHopCount is the round trip in which a follower echoes the state hash before a step is shipped.
 	echoHopCount = 2
+	// clockHopCount is the round trip in which a leader compares its clock with its site before it appends a forwarded step.
+	// For any other step that round runs beside the outside round.
+	clockHopCount = 2
 )
 
 // assertHopCount sends newAttempt(index) to each node of site in turn, and counts the messages inside the sites for which
@@ -64,12 +67,16 @@ func TestRequestsWaitForFewLocalHopsInSeries(t *testing.T) {
 		assertHopCount(t, s, "create", "a", 8+echoHopCount, newCreate)
 		for siteIndex, site := range []string{"a", "b"} {
 			getID := func(group, index int) string { return created[(3*siteIndex+group)*hopSampleCount+index].EnvelopeID }
-			assertHopCount(t, s, "view", site, 6+echoHopCount, func(index int) scenario.AttemptFunc { return s.NewAction(getID(0, index), client.StepView) })
+			stepHopCount := echoHopCount
+			if isForwarded := site == "b"; isForwarded {
+				stepHopCount += clockHopCount
+			}
+			assertHopCount(t, s, "view", site, 6+stepHopCount, func(index int) scenario.AttemptFunc { return s.NewAction(getID(0, index), client.StepView) })
 			assertHopCount(t, s, "read", site, 8, func(index int) scenario.AttemptFunc { return s.NewRead(getID(0, index)) })
-			assertHopCount(t, s, "sign", site, 8+echoHopCount, func(index int) scenario.AttemptFunc { return newSignature(s, getID(1, index), "p1", "") })
-			assertHopCount(t, s, "sign by hash", site, 8+echoHopCount, func(index int) scenario.AttemptFunc { return newSignature(s, getID(2, index), "p1", site) })
+			assertHopCount(t, s, "sign", site, 8+stepHopCount, func(index int) scenario.AttemptFunc { return newSignature(s, getID(1, index), "p1", "") })
+			assertHopCount(t, s, "sign by hash", site, 8+stepHopCount, func(index int) scenario.AttemptFunc { return newSignature(s, getID(2, index), "p1", site) })
 			time.Sleep(fileCheckLifetime)
-			assertHopCount(t, s, "seal", site, 8+echoHopCount, func(index int) scenario.AttemptFunc { return newSignature(s, getID(1, index), "p2", "") })
+			assertHopCount(t, s, "seal", site, 8+stepHopCount, func(index int) scenario.AttemptFunc { return newSignature(s, getID(1, index), "p2", "") })
 			assertHopCount(t, s, "seal by hash", site, 10+echoHopCount, func(index int) scenario.AttemptFunc { return newSignature(s, getID(2, index), "p2", site) })
 		}
 		s.CheckHistory()
