@@ -1,10 +1,12 @@
 package clustertime
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/test/knownbug"
 )
 
 func (s *simulation) startProcesses(processes ...*simulatedProcess) {
@@ -81,6 +83,38 @@ func TestSiteWithMoreRunningClocksDoesNotSlewTheOtherSite(t *testing.T) {
 		s.applyEvent("slew", s.getLocation(0), func(p *simulatedProcess) { p.slewPerRound = maxSlewPerRound })
 		s.runRounds(30, func(p *simulatedProcess) {
 			s.requireCondition(p, p.node.GetSite() == ids.SiteA || p.clock.GuessTime().Equal(s.getTrueTime(0)), "site b has left its right time")
+		})
+	})
+}
+
+// suspendWithWitness suspends nodes and the witness for 12 rounds.
+func (s *simulation) suspendWithWitness(nodes ...*simulatedProcess) {
+	s.startProcesses(s.processes...)
+	s.runRounds(3, s.requireUndisputedTime)
+	suspended := slices.Concat(nodes, s.getLocation(2))
+	s.applyEvent("suspend", suspended, func(p *simulatedProcess) { p.isSuspended = true })
+	s.runRounds(12, s.requireUndisputedTime)
+	s.applyEvent("end suspension", suspended, func(p *simulatedProcess) { p.isSuspended = false })
+}
+
+func TestRunningClocksOfBothSitesCorrectASuspensionOfTwoNodesAndTheWitness(t *testing.T) {
+	knownbug.ExpectFailure(t, "PU5", "the time is disputed or wrong")
+	runSimulations(t, func(s *simulation) {
+		s.suspendWithWitness(s.getLocation(s.random.IntN(2))[:2]...)
+		s.runRounds(3, s.requireNoEarlyDeadline)
+		s.runRounds(20, s.requireUndisputedTime)
+	})
+}
+
+func TestSuspensionOfThreeOfFiveNodesAndTheWitnessBackdatesNoStep(t *testing.T) {
+	knownbug.ExpectFailure(t, "PU4", "a step is backdated")
+	runSimulationsOfSize(t, 5, func(s *simulation) {
+		site := s.getLocation(0)
+		s.suspendWithWitness(site[0], site[1], site[3])
+		s.runRounds(3, s.requireNoEarlyDeadline)
+		s.runRounds(20, func(p *simulatedProcess) {
+			agreed, isCertain := p.clock.ReadTime()
+			s.requireCondition(p, !isCertain || agreed.Sub(s.getTrueTime(0)).Abs() < maxTimeError, "a step is backdated")
 		})
 	})
 }
