@@ -10,3 +10,5 @@ In a later round, the suspended majority and the witness confirm the early time,
 **Test.** `TestSuspensionOfThreeOfFiveNodesAndTheWitnessBackdatesNoStep`.
 
 **Workaround.** Set the clocks of the suspended machines.
+
+**Tried, and failed.** The two changes of [PU5](suspension-of-two-nodes-and-the-witness.md). The test still fails with them.

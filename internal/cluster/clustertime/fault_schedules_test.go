@@ -98,11 +98,25 @@ func (s *simulation) suspendWithWitness(nodes ...*simulatedProcess) {
 }
 
 func TestRunningClocksOfBothSitesCorrectASuspensionOfTwoNodesAndTheWitness(t *testing.T) {
-	knownbug.ExpectFailure(t, "PU5", "the time is disputed or wrong")
+	knownbug.ExpectFailure(t, "PU5", "the time is uncertain or wrong")
 	runSimulations(t, func(s *simulation) {
 		s.suspendWithWitness(s.getLocation(s.random.IntN(2))[:2]...)
 		s.runRounds(3, s.requireNoEarlyDeadline)
-		s.runRounds(20, s.requireUndisputedTime)
+		s.runRounds(20, func(p *simulatedProcess) {
+			agreed, isCertain := p.clock.ReadTime()
+			s.requireCondition(p, isCertain && agreed.Sub(s.getTrueTime(0)).Abs() < maxTimeError, "the time is uncertain or wrong")
+		})
+	})
+}
+
+func TestPauseOfTheWitnessAfterItsSuspensionWithTwoNodesHidesNoDeadline(t *testing.T) {
+	runSimulations(t, func(s *simulation) {
+		s.suspendWithWitness(s.getLocation(s.random.IntN(2))[:2]...)
+		s.runRounds(5, s.requireNoEarlyDeadline)
+		for _, isPaused := range []bool{true, false} {
+			s.setPaused(isPaused, s.getLocation(2)...)
+			s.runRounds(5, s.requireTrueTimeInBounds)
+		}
 	})
 }
 
