@@ -12,7 +12,7 @@ A build that logged each push, each fetch and the limiters showed what made that
 
 | Cause | Fix |
 | --- | --- |
-| An express copy and the push of its files began together. Site b waited 150 ms for the queued push, and then fetched the file: 19 of 45 pushed files crossed twice. | Owed files of over 64 KiB cross before the express copy, as they do before the append of an attached shard. |
+| An express copy and the push of its files began together. Site b waited 150 ms for the queued push, and then fetched the file: 19 of 45 pushed files crossed twice. | Owed files of over 64 KiB cross before the express copy, as they do before the append of an attached shard. The copy waits [at most 1 s](signature-waits-for-stalled-push.md). |
 | A request kept its link permit while its step waited for another node's pushes. A node's limit was one file, so its uploads stopped for up to 0.8 s. | The permit ends when the other site has the request's files. |
 | The uploads' queue grew behind the pushes, which counted as overload for 10 s. Each 429 cost 1 to 2 s, and the repeats got 429 again. | A queue is no sign of overload for its first 5 s while pushes amount to a fifth of the uploads. A wait of 2 s still gives 429. |
 | While uploads queued, a node pushed one file at a time. So a signature waited for its upload, and then 2 s for its pushes. | During such a burst, pushes keep their own window. |

@@ -13,7 +13,15 @@ const (
 	// maxOverlappedPushSize is the size of files up to which an express copy does not wait for their push. Larger ones
 	// queue for the link when a site returns, and the peer would fetch them a second time.
 	maxOverlappedPushSize = 64 << 10
+	// pushWaitTimeout bounds that wait: a stalled push must not fail a write whose files the peer already has.
+	pushWaitTimeout = time.Second
 )
+
+// pushWaiter is an operation that sends its express copy at deadline, even if its push has not ended.
+type pushWaiter struct {
+	suspension
+	deadline time.Time
+}
 
 // fileCache holds the files that the peer has recently confirmed. A stale entry only leaves a fetch to the peer's gate.
 type fileCache struct {
@@ -68,7 +76,7 @@ func (e *operationEvaluator) transferFilesBeforeAppend(o *operation, target *his
 }
 
 // pushFilesBeforeExpress returns false if it has suspended the operation until the push of its owed files ends.
-// If the push fails, the peer fetches them for the express copy.
+// If the push fails or exceeds pushWaitTimeout, the peer fetches them for the express copy.
 func (e *operationEvaluator) pushFilesBeforeExpress(o *operation, key ids.EnvelopeKey, steps []historyStep) bool {
 	if o.hasPushedFiles {
 		return true
@@ -80,8 +88,19 @@ func (e *operationEvaluator) pushFilesBeforeExpress(o *operation, key ids.Envelo
 	}
 	o.hasPushedFiles = true
 	resume := e.operations.awaitSuccess(o, func() {})
+	waiter := pushWaiter{o.suspend(), e.now.Add(pushWaitTimeout)}
+	e.operations.pushWaiters = append(e.operations.pushWaiters, waiter)
+	e.isDue(waiter.deadline) // Requests the wake-up.
 	e.environment.PushFiles(files, func(error) { resume(nil) })
 	return false
+}
+
+func (s *operationScheduler) resumeExpiredPushWaiters() {
+	for len(s.pushWaiters) > 0 && s.isDue(s.pushWaiters[0].deadline) {
+		waiter := s.pushWaiters[0]
+		s.pushWaiters = s.pushWaiters[1:]
+		s.resumeOperation(waiter.suspension)
+	}
 }
 
 // confirmReferences calls done with the first answer, which comes from this site if files are recent uploads.

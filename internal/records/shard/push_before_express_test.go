@@ -36,10 +36,12 @@ func TestExpressCopyFollowsThePushOfLargeFiles(t *testing.T) {
 		fileSize             int64
 		pushError            error
 		expectedExpressCount int
+		isPushStalled        bool
 	}{
-		"small file":  {maxOverlappedPushSize, nil, 1},
-		"large file":  {maxOverlappedPushSize + 1, nil, 0},
-		"failed push": {maxOverlappedPushSize + 1, errors.New("the push has failed"), 0},
+		"small file":   {maxOverlappedPushSize, nil, 1, false},
+		"large file":   {maxOverlappedPushSize + 1, nil, 0, false},
+		"stalled push": {maxOverlappedPushSize + 1, nil, 0, true},
+		"failed push":  {maxOverlappedPushSize + 1, errors.New("the push has failed"), 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			pair, create := newSitePair(t), newLifecycleAppend(0, 0)
@@ -62,6 +64,10 @@ func TestExpressCopyFollowsThePushOfLargeFiles(t *testing.T) {
 			})
 			require.Len(t, environment.deferredPushes, 1)
 			require.Equal(t, test.expectedExpressCount, environment.expressCount)
+			if test.isPushStalled {
+				runAfterSecond(func() {})
+				require.Len(t, results, 1, "the write still waits for the push after 1 s")
+			}
 			runAfterSecond(func() { environment.deferredPushes[0](test.pushError) })
 			require.Len(t, results, 1)
 			require.True(t, results[0].Receipt.IsTwoSite)

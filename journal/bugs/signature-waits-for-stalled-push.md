@@ -1,0 +1,13 @@
+# PU3: in a catch-up, a signature without files waited for a stalled file channel
+
+**Found by** an independent tester of the fixes, a model. The fix of [the catch-up's burst](catch-up-starves-signers.md) caused it.
+
+**Symptom.** Envelopes from an outage named a template of 400 KB that both sites had. While the file channel stalled during the catch-up, their signatures got 503 `timeout`.
+
+**Cause.** An express copy waited for the push of its owed files, with no timeout below the write's. The push uses the file channel even to learn that the other site has a file.
+
+**Fix.** The express copy waits for the push for at most 1 s.
+
+**Cost.** Such a signature takes 1 s longer than in release 0.3. A file whose push takes over 1 s may again cross twice. The catch-up's longest wait was not measured again.
+
+**Test.** `TestExpressCopyFollowsThePushOfLargeFiles`, with a stalled push.
