@@ -9,6 +9,7 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/internal/dev/history/workload"
+	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 )
 
@@ -69,5 +70,42 @@ func TestSignatureReadsASlowFileOnceAtEachSite(t *testing.T) {
 		startTime := time.Now()
 		s.WaitForSuccess("a", s.NewAction(envelopeID, client.StepSign, history.NewFile(scenario.SmallFileSize)))
 		require.Less(t, time.Since(startTime), chunkCount*readDuration*27/10)
+	}, useOneShard)
+}
+
+// createEnvelopeWithSlowFiles creates an envelope with 200 small files, and then makes each read of a pack take 40 ms.
+func createEnvelopeWithSlowFiles(t *testing.T, s *scenario.Scenario) (envelopeID string, create *history.Request) {
+	create = s.Recorder.NewRequest(client.StepCreate)
+	create.Parties, create.IsMultipart = workload.NewParties(2), true
+	for range 200 {
+		create.Files = append(create.Files, history.NewFile(60<<10))
+	}
+	envelopeID = s.WaitForSuccess("a", s.NewWrite("", create)).EnvelopeID
+	time.Sleep(5 * time.Second)
+	for _, site := range history.Sites {
+		require.NoError(t, s.Virtual.SetPackReadDuration(site, 40*time.Millisecond))
+	}
+	return envelopeID, create
+}
+
+func TestReadWaitsForTheCheckOfManySmallFiles(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		envelopeID, _ := createEnvelopeWithSlowFiles(t, s)
+		answer := s.SendOnce("a", s.NewRead(envelopeID))
+		require.True(t, answer.IsSuccess(), "the read has failed: %s", answer)
+	}, useOneShard)
+}
+
+func TestRepeatsOfAForwardedSignatureReuseTheCheckOfItsStoredFiles(t *testing.T) {
+	knownbug.ExpectFailure(t, "PU1", "the signature has no receipt")
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		envelopeID, create := createEnvelopeWithSlowFiles(t, s)
+		signature := s.Recorder.NewRequest(client.StepSign)
+		signature.PartyID, signature.Files = create.Parties[0].ID, create.Files[:99]
+		attempt, startTime := s.NewWrite(envelopeID, signature), time.Now()
+		for answer := s.SendOnce("b", attempt); !answer.IsSuccess(); answer = s.SendOnce("b", attempt) {
+			require.Less(t, time.Since(startTime), 2*time.Minute, "the signature has no receipt: %s", answer)
+			time.Sleep(10 * time.Second)
+		}
 	}, useOneShard)
 }

@@ -133,14 +133,12 @@ func (t *checkSlotTable) getSlots(tenant ids.Tenant) (slots *semaphore.Weighted,
 
 func (r *Resolver) checkBatch(ctx context.Context, files []ids.FileInfo) (locations []location, err error) {
 	options := queryOptions{mode: modeVerify, keys: getKeys(files)}
-	hasLargeFile := false
 	for _, file := range files {
 		options.readSize += max(file.Size, 0)
-		hasLargeFile = hasLargeFile || file.Size > pack.ChunkSize
 	}
 	// No check of a small file is ever reused.
 	options.forbidsReuse = options.readSize > pack.ChunkSize && r.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules)
-	if !hasLargeFile {
+	if options.readSize <= pack.ChunkSize {
 		return r.quorum.runQuery(ctx, options)
 	}
 	err = watchdog.RunUntimed(ctx, func() error {
