@@ -10,4 +10,6 @@
 
 **Cost.** Such a signature takes 1 s longer than in release 0.3. A file whose push takes over 1 s may again cross twice. The catch-up's longest wait was not measured again.
 
+In the tester's script, the signatures of the first 2 s get `two_site` after 1.1 s. Later ones still got 503, as one did before the fix of the burst, probably because their shards were attached by then.
+
 **Test.** `TestExpressCopyFollowsThePushOfLargeFiles`, with a stalled push.

@@ -1,4 +1,4 @@
-# PU2: an envelope whose small files were slow to check could not be read
+# PU2: an envelope whose small files were slow to check could not be read (partly open)
 
 **Found by** an independent tester of the fix of [PD6](slow-files-are-never-signed.md), a model.
 
@@ -8,6 +8,8 @@
 
 **Fix.** The check suspends the request's timeout if the total size exceeds 1 MiB.
 
-**Cost.** If the disks of all holders hang, such a read fails only after the query's timeout of 1 s plus 1 s per MiB. That timeout still applies, so files that are slower to read still give 503.
+**Cost.** If the disks of all holders hang, such a read fails only after the query's timeout of 1 s plus 1 s per MiB.
 
-**Test.** `TestReadWaitsForTheCheckOfManySmallFiles`.
+**Open.** That timeout still applies, so files that are read at less than about 1 MiB/s still give 503. The tester's 300 files of 40 KiB at 60 ms per read do. Counting at least 128 KiB per file, as for a write, would cover them. It was not tried: it would also delay the fetch of a missing file beside a hung disk.
+
+**Tests.** `TestReadWaitsForTheCheckOfManySmallFiles`. `TestReadWaitsForSmallFilesBelowTheMinimumReadRate` is marked as a known bug.

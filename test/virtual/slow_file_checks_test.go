@@ -74,11 +74,11 @@ func TestSignatureReadsASlowFileOnceAtEachSite(t *testing.T) {
 }
 
 // createEnvelopeWithSlowFiles creates an envelope with 200 small files, and then makes each read of a pack take 40 ms.
-func createEnvelopeWithSlowFiles(t *testing.T, s *scenario.Scenario) (envelopeID string, create *history.Request) {
+func createEnvelopeWithSlowFiles(t *testing.T, s *scenario.Scenario, fileSize int) (envelopeID string, create *history.Request) {
 	create = s.Recorder.NewRequest(client.StepCreate)
 	create.Parties, create.IsMultipart = workload.NewParties(2), true
 	for range 200 {
-		create.Files = append(create.Files, history.NewFile(60<<10))
+		create.Files = append(create.Files, history.NewFile(fileSize))
 	}
 	envelopeID = s.WaitForSuccess("a", s.NewWrite("", create)).EnvelopeID
 	time.Sleep(5 * time.Second)
@@ -89,8 +89,17 @@ func createEnvelopeWithSlowFiles(t *testing.T, s *scenario.Scenario) (envelopeID
 }
 
 func TestReadWaitsForTheCheckOfManySmallFiles(t *testing.T) {
+	requireReadOfSlowFiles(t, 60<<10)
+}
+
+func TestReadWaitsForSmallFilesBelowTheMinimumReadRate(t *testing.T) {
+	knownbug.ExpectFailure(t, "PU2", "the read has failed")
+	requireReadOfSlowFiles(t, 10<<10)
+}
+
+func requireReadOfSlowFiles(t *testing.T, fileSize int) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
-		envelopeID, _ := createEnvelopeWithSlowFiles(t, s)
+		envelopeID, _ := createEnvelopeWithSlowFiles(t, s, fileSize)
 		answer := s.SendOnce("a", s.NewRead(envelopeID))
 		require.True(t, answer.IsSuccess(), "the read has failed: %s", answer)
 	}, useOneShard)
@@ -99,7 +108,7 @@ func TestReadWaitsForTheCheckOfManySmallFiles(t *testing.T) {
 func TestRepeatsOfAForwardedSignatureReuseTheCheckOfItsStoredFiles(t *testing.T) {
 	knownbug.ExpectFailure(t, "PU1", "the signature has no receipt")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
-		envelopeID, create := createEnvelopeWithSlowFiles(t, s)
+		envelopeID, create := createEnvelopeWithSlowFiles(t, s, 60<<10)
 		signature := s.Recorder.NewRequest(client.StepSign)
 		signature.PartyID, signature.Files = create.Parties[0].ID, create.Files[:99]
 		attempt, startTime := s.NewWrite(envelopeID, signature), time.Now()
