@@ -15,6 +15,9 @@ In HL1 to HL3 the fix's own test asserted the new bug, and the history checker h
 The second group of fixes, for the J ids and the bugs that the first had left open, repeated that: JM1, JM2, JM4, JN1 to JN6, JP1, JP2, JP5, JP8, JV1, JV2 and all JQ ids but JQ5 are bugs of fixes. In JP2 the checker had again copied the rule.
 Four of the bugs that testers found in the first group needed a node of release 0.3, or the moment of the rise (JU1 to JU4).
 
+In the third group, for the P ids, the fixes caused PN3, PO4, PR1, PR3, PR4, PT3, PT4 and PV1, and made PR2 worse. More were incomplete: a tester varied the finder's script by one fault, and the bug was back
+(PN1, PN2, PN4, PO1 to PO3, PS1 to PS4, PT1, PT2). Those testers found no loss of an acknowledged step or file.
+
 ## Tests that changed
 
 | Change | Tests |
@@ -38,6 +41,21 @@ Testers who had not written them reviewed these changes. They found four tests o
 - GT4's test calls the eviction itself, so it does not show that followers evict. GT6's limits what a further tenant adds, because each node still checks each shard every 10 s.
 - `TestCatchUpDoesNotStarveLiveRequests` may fail instead of having to, because it passes in 2 of 12 runs.
 
+The fixes of the P ids changed these. Testers reviewed all but the last two rows.
+
+| Change | Tests |
+| --- | --- |
+| They allow the second round trip of [PC5](bugs/time-after-suspension.md#a-suspension-without-a-takeover-pc5), although two names still say otherwise | `TestRequestsWaitForFewLocalHopsInSeries`, `TestStepThatNamesARecentUploadTakesOneRoundTrip`, `TestReceiptHasTheRecordWithoutASecondRoundTrip`, `TestSilentFollowerDelaysARequestOnlyUntilTheHedge`, `TestRequestsInvolveOnlyAQuorumOfFiveReplicas`, `TestLinkWithoutAQueueIsProbedOncePerInterval` |
+| A write that starts after a cut is no longer appended, so they cut 40 ms after its start. They do not assert the append, and other tests with the old order may no longer reach a tentative step. | The five callers of `injectFaultsAfterAppends` |
+| They asserted the bug | `TestFeedReportsDuplicatesOfSeparatedSites`, `TestOnlyAWitnessThatWasNotOutvotedDisputesTheTime`, `TestStepWaitsForAnOutsideRoundUnlessATakeoverWouldVoidIt` (replaced) |
+| The simulation gives its nodes a scheduling delay, so it no longer covers an overload without one | Those of GT8 and OV1 |
+| They follow a changed rule | `TestInterruptedUpdateIsReportedUntilAnyUpdateCompletesIt`, which now avoids the primary shard; `TestOnlyATakeoverThatVoidsCreatesFreesAKeyInDoubt`; `TestInvalidImportNamesItsMember` |
+| The marked test was rewritten with its fix | Those of EE8, JQ5, JP7 and JF1 |
+| Stricter, apart from 90 s of idle time that gives the witness evidence | PL1's test |
+| The recovery model applies PL1's rule only to a lost last copy, and its scenario has one fault, because two find PL2 | The recovery model |
+
+The models now have purges and the late abandonment of creates, and the checker has a check of `replaces` that does not copy the product's rule. PC5 has no test on processes; the finder's scripts show it.
+
 ## Cost
 
 `serafin bench --rate 3000 --duration 12s` on a local cluster of 2 x 3 nodes, on an otherwise idle machine with 32 cores. Three runs of each commit alternated.
@@ -56,31 +74,27 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 
 ### Loss or wrong answer
 
-- The first of two live witnesses answers a cold start's read-only query with obsolete numbers, until a request reaches it. A read-only anchor volume can be neither marked nor deleted.
-- A cursor has one lost range per log, so a second loss before the first merge may repeat steps. So may a step that a site on old disks skips in a doubtful takeover.
-- A delayed `DELETE` of a shared file, or a delayed `PUT` of a lock or of `identity`, may act like JB4.
-- Run once: a site on old disks was `in_sync` beside `archive_awaited`. A rebuilt site that awaits its archive may answer that it lacks a file.
-- After `not_applied_here` the Go client records no site, so a repeat after two timed cuts may lack `strict`. Behind one load balancer, a bulk send does not repeat a `single_site` upload.
-- Audit records take a disputed time. A node that restarts while the witness is down forgets a dispute's lead, and may accept a signature after `expires_at`. An express copy lacks the deferred start of retention.
-- Run once: the upload of a new file got 200 instead of 201, beside a slow node in a site with both releases.
-- After the upgrade, a policy on a tenant's hexadecimal id was listed as not in force, although it refused a purge.
-- Bytes that a signature, and not a view, first attaches as a shown copy leave the earlier document current when they are signed without `replaces`.
-- A backup run dates a purge that no feed row has by a time that may be disputed. An attach that changes only a setting may record a new endpoint without the checks of a move.
-- A purge by `fork resolve` bypasses the check of JP9. JM4 may remain at site b after an election between the append and the `Detach`.
-- Run once: in a one-way cut, 1 of 605 acknowledged creates was missing from site b's feed until the heal. It may be the rest of JE2.
-- Below version 6, a rebuilt site can attach an abandoned location.
+- The seeding of an empty group trusts a replaced witness, which PF10's fix covers elsewhere. A read-only anchor volume can be neither marked nor deleted.
+- A purge and a whole download can fall between a fetch's last check and its confirmation, or within one batch of a handoff. That would give 404 and then 200.
+- A step can be backdated if a majority of its site is suspended together with the outside process that answers first. A site that hears no other location cannot notice its own slew.
+- A repeat with `true` makes a second envelope if the other site has returned and failed again unseen. A lost response hides from the Go client that a row was forwarded.
+- The `DELETE` of an envelope's hold that is not active stores nothing, so it does not stop a delayed first `PUT`.
+- Parallel signers who each name their own shown copy in `replaces` both succeed.
+- A create that is not final at its isolated origin, or over 256 of them in a shard, may keep backup runs incomplete. `backup verify` can print a future time for the last complete run.
+- A prune needs space for its record, and deletes expired records without a lock. A repository of format 1 whose cluster is gone never loses its shared files.
+- Below version 6: a rebuilt site can attach an abandoned location, nodes of release 0.3 pass creates over a new quota, and a chain that reads the two creates of a key at different sites may get no `duplicate_of`.
+- `SelectBundledFiles` counts a damaged manifest for all its files. A node that withdraws its erasure watermark may take the site's before a restored node has lowered that.
+- Run once: a download of just over 1 MiB was aborted after its first chunk. A purge during it would explain that.
 
 ### Waits and limits
 
-- Run: a restart of one node, a silent second one and no witness leave a shard without a leader, and the other site refuses creates until `site recover`.
 - Run: with 70 ms of delay on every node of a site, a catch-up showed no progress for 35 s.
 - Run once, under load: an erasure pass with an archive took 6.3 s, against 0.7 s in release 0.3. At a load average of 600 on 32 cores, passes took up to 97 s.
 - Run: `TestFloodGets429OnlyWhileAnotherTenantsStepsAreSlow` failed once, with a download of 1.5 s, and then passed 240 times. The cause is unknown.
-- Undecided purges answer 503 after `declare-destroyed` until the rebuild.
-- Run: `TestCorruptCopiesAreBypassedAndRepaired` failed once at a load average above 500, with "file not found" for an upload, and then passed 31 times on two busy cores. The cause is unknown.
-- Run: at that load, a run of all tests had seven process tests fail. In two the log shows that a node exited after its disk had stalled for 10 s; the others timed out. All passed without that load.
-- `site drain` ignores the other site's shards in doubt. The growth of a group waits for a node with a lost route.
-- `home_unreachable` ends a restore before `--retry-timeout`. A restore of a repository of version 6 through a node of release 0.3 may wait for good.
+- Run once, on saturated cores: a rebuilt site answered 503 `starting` for 22 s, against under 1 s in six other runs.
+- Run: at a load average above 500, seven process tests failed. In two the log shows that a node exited after its disk had stalled for 10 s; the others timed out. All passed without that load.
+- The growth of a group waits for a node with a lost route. A site whose clocks are over 30 days behind a `cert renew` cannot open connections.
+- While a site awaits its archive, the other may answer 503 instead of 404 for unknown files. After PF3's fix, one forwarded row marks the repeat of all missing rows, which both sites may refuse in a cut.
 - If the second upload of GC13's fix fails in a cut, the command does not send the file again. JU1 may remain for nodes of release 0.2.
 
 ### Checked, and no bug
