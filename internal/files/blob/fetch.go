@@ -108,12 +108,8 @@ func (p *PeerReplicator) fetchFirstChunk(ctx context.Context, file ids.FileInfo,
 	}
 	state.firstChunk = read
 	close(state.located)
-	switch {
-	case read.answer > pack.ChunkSize:
-	case isAtPeer:
-		err = p.storeSmallFile(ctx, file.Key, read.data, true)
-	default:
-		err = p.storeFetchedFile(ctx, file.Key, false, func(origin pack.Origin) error { return p.quorum.writeToSite(ctx, file.Key, origin, read.data) })
+	if read.answer <= pack.ChunkSize {
+		err = p.storeFetchedFile(ctx, file.Key, isAtPeer, func(origin pack.Origin) error { return p.quorum.writeToSite(ctx, file.Key, origin, read.data) })
 	}
 	return read, isAtPeer, err
 }

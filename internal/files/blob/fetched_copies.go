@@ -1,7 +1,7 @@
 package blob
 
 // A file can cease to exist while its bytes are read from an archive or from the peer site. So the copies of a fetch prove
-// nothing until the file has been found to exist after all its bytes were read.
+// nothing until the file has been found to exist after they were stored.
 
 import (
 	"context"
@@ -54,8 +54,9 @@ func (p *PeerReplicator) findFetchOrigins(ctx context.Context, keys []ids.FileKe
 	return origins, err
 }
 
-// omitExistingFiles is the proofSearch of both the shards and the peer site. With isFromPeer, the peer site is asked first.
-func (p *PeerReplicator) omitExistingFiles(ctx context.Context, keys []ids.FileKey, isFromPeer bool) []ids.FileKey {
+// confirmFetchedFiles pins files that were stored with an unconfirmed origin, and renews as uploads those that exist. Cleanup
+// confirms or deletes the others. It returns the files that are not pinned. With isFromPeer, the peer site is asked before the shards.
+func (p *PeerReplicator) confirmFetchedFiles(ctx context.Context, keys []ids.FileKey, isFromPeer bool) (unpinnedKeys []ids.FileKey) {
 	searches := []proofSearch{p.omitReferenced, p.omitProvenAtPeer}
 	if isFromPeer {
 		slices.Reverse(searches)
@@ -68,13 +69,6 @@ func (p *PeerReplicator) omitExistingFiles(ctx context.Context, keys []ids.FileK
 			unprovenKeys = search(searchCtx, unprovenKeys)
 		}
 	}
-	return unprovenKeys
-}
-
-// confirmFetchedFiles pins files that were stored with an unconfirmed origin, and renews as uploads those that exist. Cleanup
-// confirms or deletes the others. It returns the files that are not pinned.
-func (p *PeerReplicator) confirmFetchedFiles(ctx context.Context, keys []ids.FileKey, isFromPeer bool) (unpinnedKeys []ids.FileKey) {
-	unprovenKeys := p.omitExistingFiles(ctx, keys, isFromPeer)
 	provenKeys := slices.DeleteFunc(slices.Clone(keys), func(key ids.FileKey) bool { return slices.Contains(unprovenKeys, key) })
 	for _, options := range []queryOptions{{keys: provenKeys, renewsUpload: true, extraAskCount: replicaCount - writeQuorum}, {keys: unprovenKeys}} {
 		options.mode, options.trustsIndex = modePin, true
@@ -99,16 +93,6 @@ func (p *PeerReplicator) storeFetchedFile(ctx context.Context, key ids.FileKey, 
 		return newNoAnswerError(key)
 	}
 	return err
-}
-
-// storeSmallFile is storeFetchedFile for a file of one chunk that this site's hot tier lacks. All of data has been read,
-// so the search can precede the write, and a file that exists takes no query of its origin and no renewal.
-func (p *PeerReplicator) storeSmallFile(ctx context.Context, key ids.FileKey, data []byte, isFromPeer bool) error {
-	writeFile := func(origin pack.Origin) error { return p.quorum.writeToSite(ctx, key, origin, data) }
-	if !p.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) || len(p.omitExistingFiles(ctx, []ids.FileKey{key}, isFromPeer)) == 0 {
-		return writeFile(pack.OriginUpload)
-	}
-	return p.storeFetchedFile(ctx, key, isFromPeer, writeFile)
 }
 
 // promoteBatch is storeFetchedFile for a batch of splitBatches. It returns the failed files.

@@ -35,7 +35,8 @@ func TestDeleteDuringAnEarlierBatchOfAHandoffStaysInEffect(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, origins[deleted.Key].IsConfirmed())
 	})
-	c.streamedReadDelay.Store(int64(400 * time.Millisecond))
+	c.streamedReadDelay.Store(int64(time.Hour))
+	defer c.streamedReadDelay.Store(0)
 	deleteOtherCopies := func(file testFile) {
 		for _, other := range c.getHolders(ids.SiteA, file) {
 			if other != holder {
@@ -48,7 +49,15 @@ func TestDeleteDuringAnEarlierBatchOfAHandoffStaysInEffect(t *testing.T) {
 	result := make(chan error, 1)
 	go func() { result <- node.Repairer.handOffFiles(c.ctx, replicas, getInfos(large, deleted)) }()
 	time.Sleep(100 * time.Millisecond)
-	deleteOtherCopies(deleted)
+	// These deletes are no round of cleanup, so a repair between two of them can restore a copy.
+	c.waitUntil(func(t *assert.CollectT) {
+		deleteOtherCopies(deleted)
+		time.Sleep(100 * time.Millisecond)
+		locations, err := node.Quorum.collectEvidence(c.ctx, []ids.FileKey{deleted.Key})
+		require.NoError(t, err)
+		require.NotEqual(t, existenceProven, locations[0].getExistence())
+	})
+	c.streamedReadDelay.Store(0)
 	require.NoError(t, <-result)
 	locations, err := node.Quorum.collectEvidence(c.ctx, []ids.FileKey{deleted.Key})
 	require.NoError(t, err)

@@ -77,10 +77,10 @@ func (p *PeerReplicator) promoteFile(ctx context.Context, key ids.FileKey, state
 	}
 	state.firstChunk = first
 	close(state.located)
-	if first.answer <= pack.ChunkSize {
-		return p.storeSmallFile(ctx, key, first.data, false)
-	}
 	return p.storeFetchedFile(ctx, key, false, func(origin pack.Origin) error {
+		if first.answer <= pack.ChunkSize {
+			return p.quorum.writeToSite(ctx, key, origin, first.data)
+		}
 		file := ids.FileInfo{Key: key, Size: int64(first.answer)}
 		return p.downloader.copyLargeFile(ctx, file, state.observeReads(reuseFirstChunk(first, source.readChunk)), func() transfer.Sink {
 			return p.quorum.openVerifiedCopy(transport.ChannelBulk, key, origin)

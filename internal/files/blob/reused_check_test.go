@@ -23,7 +23,10 @@ type slowFile struct {
 }
 
 func (f slowFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	time.Sleep(time.Duration(f.readDelay.Load()))
+	// A lower delay also ends the reads in progress.
+	for startTime := time.Now(); time.Since(startTime) < time.Duration(f.readDelay.Load()); {
+		time.Sleep(min(time.Duration(f.readDelay.Load())-time.Since(startTime), 20*time.Millisecond))
+	}
 	return f.File.ReadAt(buffer, offset)
 }
 
