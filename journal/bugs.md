@@ -4,7 +4,7 @@ One row per id. A bug counts as open while any part of it is, and then has a tes
 G ids are bugs of `d58896e5` that independent testers found before the work on release 0.4. HA, HB, HC, HE, HF, HL, HM, HN, HP, HQ and HR ids, and all J and P ids, were found during that work, some of them in its own fixes.
 Z ids are bugs of `04f48ff`. K and N ids are bugs of `05315de`, U ids those of the unreleased recovery code, and T ids gaps in the checks. CI ids were found by the test suite.
 Each other prefix stands for one [tester](independent-tests.md) or one piece of work, which the entry names. All finders are models.
-CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature and a rate. TP3 is the [cost](bugs/recover-replaces-replica-at-version-1.md) of the fix of TK2, and JP6 a [cost](bugs/time-after-suspension.md) of that of LE2.
+CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature and a rate. TP3 is the [cost](bugs/recover-replaces-replica-at-version-1.md) of the fix of TK2, JP6 a [cost](bugs/time-after-suspension.md) of that of LE2, and PT4 a [cost](bugs/resumed-site-trusts-old-takeover.md) of that of PA2.
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
@@ -20,7 +20,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | Z14 | open | `TestTrustedAnchorsNeedNoOperatorAfterPowerCuts`, `TestPowerCutOfTwoNodesWithoutTheWitnessBlocksNothing` | [power-cuts](power-cuts.md) |
 | Z24 | open | `TestStaleCloneRefusesToStartBesideTheOriginal`, `TestStaleCloneDoesNotStopTheOriginal` | [stale-clone-stops-the-original](bugs/stale-clone-stops-the-original.md) |
 | K34 | open | `TestEnvelopeIsAnsweredAfterOutageInterruptsItsPurge`, `TestBackupIsCompleteAfterOutageInterruptsPurge`, `TestPurgeCompletesDuringRecordCatchUp`, `TestEnvelopeIsAnsweredAfterOutageFollowsTheAppendOfItsPurge` | [purge-in-flight-at-outage](bugs/purge-in-flight-at-outage.md), [purge-waits-for-backlog](bugs/purge-waits-for-backlog.md) |
-| SR1 | open | `TestCatchUpDoesNotStarveLiveRequests` | [version-5-on-separate-machines](version-5-on-separate-machines.md) |
+| SR1 | open | `TestCatchUpDoesNotStarveLiveRequests` | [catch-up-starves-signers](bugs/catch-up-starves-signers.md) |
 | K37 | open | `TestVerdictNeedsOnlyMostOfPeerSiteToFail`, `TestWaitInSocketCountsTowardsRequestTimeout`, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence` | [late-verdict](bugs/late-verdict.md) |
 | K38 | open | `TestGracefulStopLeavesNoForwardedWriteAmbiguous`, `TestSnapshotsDuringSlowFlushDoNotBlockOtherWrites`, `TestSaturatedCoreCausesNoLossOfQuorumOrPeer` | [stop-leaves-writes-ambiguous](bugs/stop-leaves-writes-ambiguous.md), [snapshots-block-writes](bugs/snapshots-block-writes.md) |
 | U4 | open | `TestUnacknowledgedStepOfARestartedSiteForksNothing`, `TestRestartBesideAStalledNodeGivesNoSingleSiteAnswer`, `TestColdStartOfAShardAtARunningSiteGivesNoSingleSiteAnswer`, `TestLeasesDoNotSurviveASuspensionOfAllClocks`, `TestAnswerWaitsForAProbeThatFollowsItsRequest`, `TestUnacknowledgedStepForksNothingAfterAPowerLoss` | [return-stalls-signing](bugs/return-stalls-signing.md), [needless-fork](bugs/needless-fork.md), [false-cold-start](bugs/false-cold-start.md), [all-clocks-stopped](bugs/all-clocks-stopped.md) |
@@ -829,7 +829,7 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | PM3 | fixed | `TestSuspensionDoesNotEndTheGracePeriodOfTheCleanupTracker` | [cleanup-tracker-interruptions](bugs/cleanup-tracker-interruptions.md) |
 | PM4 | open | `TestFrequentRestartsDoNotHoldBackTheErasureReport` | [cleanup-tracker-interruptions](bugs/cleanup-tracker-interruptions.md) |
 | PA2 | fixed | `TestResumedSiteCreatesNoKeyInDoubtUnderItsOldTakeover`, `TestTakeoverFreesNoKeyWhileThePeerRunsAgain`, `TestKeyInDoubtNeedsAnAnswerOfTheWitnessThatFollowsItsArrival`, `TestKeyInDoubtIsFreeOnlyIfTheAbsentGroupCannotHaveAcceptedIt` | [resumed-site-trusts-old-takeover](bugs/resumed-site-trusts-old-takeover.md) |
-| PL1 | open | `TestRestoredSiteWithUncomparedDisksClaimsNoCompleteness` | [uncompared-disks-are-confirmed](bugs/uncompared-disks-are-confirmed.md) |
+| PL1 | fixed | `TestRestoredSiteWithUncomparedDisksClaimsNoCompleteness`, `TestRestartWithUncomparedDisksNeedsNoOperator` | [uncompared-disks-are-confirmed](bugs/uncompared-disks-are-confirmed.md) |
 | PN2 | fixed | `TestHTTP2DiscardsASteadyBodyButNoTrickle` | [early-refusal-over-http2](bugs/early-refusal-over-http2.md) |
 | PN4 | fixed | `TestFeedMarksOnlyTheSecondCreateOfAKeyAfterACut` | [both-creates-are-duplicates](bugs/both-creates-are-duplicates.md) |
 | PP1 | fixed | `TestScanOfRelease03IsRefusedAtVersion6` | [old-backup-program-drops-retention-start](bugs/old-backup-program-drops-retention-start.md) |
@@ -843,3 +843,30 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | PP9 | fixed | `TestHAProxyPassesTheLongestCursorOfTheDefaultShardCount` | [small-gaps-around-the-feed](bugs/small-gaps-around-the-feed.md) |
 | PP10 | fixed | none (docs only) | [small-gaps-around-the-feed](bugs/small-gaps-around-the-feed.md) |
 | PP11 | fixed | `TestNodeThatStartsBelowVersion6FindsAQuotaWhoseNoticeItMissed` | [restarted-node-misses-quota-in-upgrade](bugs/restarted-node-misses-quota-in-upgrade.md) |
+| PN3 | fixed | `TestRunStoresTombstoneOfPurgeThatADeclarationHasDecided` | [declared-purge-returns-from-backup](bugs/declared-purge-returns-from-backup.md) |
+| PN1 | fixed | `TestComparisonIsCompleteBesideStoredCreateOfIsolatedSite` | [stored-create-keeps-runs-incomplete](bugs/stored-create-keeps-runs-incomplete.md) |
+| PO1 | fixed | `TestQuotaHoldsAtARebuiltSite` | [site-rebuild-forgets-quotas](bugs/site-rebuild-forgets-quotas.md) |
+| PO2 | fixed | `TestLatePlacementOfAnActiveRestrictionDoesNotOutlastItsRelease`, `TestLateRenewalKeepsHoldReleased` | [late-renewal-outlasts-release](bugs/late-renewal-outlasts-release.md) |
+| PR3 | fixed | `TestOnePauseOfAnyLengthIsNoRepeatedDelay` | [pause-counts-as-saturation](bugs/pause-counts-as-saturation.md) |
+| PO4 | fixed | `TestSignatureReadsASlowFileOnceAtEachSite` | [slow-files-are-never-signed](bugs/slow-files-are-never-signed.md) |
+| PM5 | fixed | `TestCorruptCopiesAreBypassedAndRepaired` | [request-joins-outdated-fetch](bugs/request-joins-outdated-fetch.md) |
+| PL2 | open | `TestMergeOfAnOlderSourceKeepsTheHoldForADownNode` | [older-source-ends-hold](bugs/older-source-ends-hold.md) |
+| PR1 | fixed | `TestRandomRestartsKeepAWitnessOutvoted` | [restart-forgets-outvoted-witness](bugs/restart-forgets-outvoted-witness.md) |
+| PR2 | fixed | `TestRandomClockFaultDuringAnIsolationHidesNoDeadline` | [isolated-site-adopts-suspended-time](bugs/isolated-site-adopts-suspended-time.md) |
+| PR4 | fixed | `TestRandomSlewOfOneNodeMovesNoAgreedTime`, `TestSiteWithMoreRunningClocksDoesNotSlewTheOtherSite` | [one-slewed-node-dates-steps](bugs/one-slewed-node-dates-steps.md) |
+| PO3 | fixed | `TestOutsideRoundAlsoCatchesUpWithAQuorumOfTheSite`, `TestForwardedStepWaitsForTheClocksOfItsOwnSite`, `TestRandomSuspensionOfAMinorityOfEachSiteConfirmsNoTime` | [suspension-at-both-sites](bugs/suspension-at-both-sites.md) |
+| PS1 | open | `TestForkWithAnArchivedBranchReportsNoLostFile` | [archived-branch-reported-lost](bugs/archived-branch-reported-lost.md) |
+| PS2 | fixed | `TestRestoreOfTheFilesAloneMakesAPurgePendingAgain`, `TestOpenReportsARestoreFromBeforeAnErasureUntilOnRestoreSucceeds` | [erasure-status-after-restore-of-files](bugs/erasure-status-after-restore-of-files.md) |
+| PS3 | fixed | `TestOldestPurgeTimeConfirmsNoErasureWhileAPurgeMayBeUnreported` | [erasure-status-after-restore-of-files](bugs/erasure-status-after-restore-of-files.md) |
+| PS4 | fixed | `TestKillLeavesNoSearchTimeAheadOfTheStoreClock`, `TestRepairAfterAClockSetbackFollowsTheStoredSearch` | [search-time-ahead-of-store-clock](bugs/search-time-ahead-of-store-clock.md) |
+| PS5 | fixed | `TestEvictionOfAPromotedCopyIsNoDeleteOfALateCopy` | [eviction-withdraws-erasure-watermark](bugs/eviction-withdraws-erasure-watermark.md) |
+| PV1 | open | `TestReferencesBulkSendsAndPurgesRaceEviction` | [slow-node-fetch-timeout](bugs/slow-node-fetch-timeout.md) |
+| PV2 | fixed | `TestFetchWithACanceledContextReturnsAnErrorForEachFile`, `TestAcceptedLossesAllowInSyncAfterArchiveAfterIsRaised` | [canceled-fetch-panics](bugs/canceled-fetch-panics.md) |
+| PU5 | open | `TestRunningClocksOfBothSitesCorrectASuspensionOfTwoNodesAndTheWitness` | [suspension-of-two-nodes-and-the-witness](bugs/suspension-of-two-nodes-and-the-witness.md) |
+| PU4 | open | `TestSuspensionOfThreeOfFiveNodesAndTheWitnessBackdatesNoStep` | [suspension-of-three-of-five-nodes-and-the-witness](bugs/suspension-of-three-of-five-nodes-and-the-witness.md) |
+| PU1 | open | `TestRepeatsOfAForwardedSignatureReuseTheCheckOfItsStoredFiles` | [named-slow-files-are-read-again](bugs/named-slow-files-are-read-again.md) |
+| PU2 | open | `TestReadWaitsForSmallFilesBelowTheMinimumReadRate`, `TestReadWaitsForTheCheckOfManySmallFiles` | [slow-small-files-are-never-read](bugs/slow-small-files-are-never-read.md) |
+| PU3 | fixed | `TestExpressCopyFollowsThePushOfLargeFiles` | [signature-waits-for-stalled-push](bugs/signature-waits-for-stalled-push.md) |
+| PT1 | fixed | `TestKeyInDoubtNeedsAProbeOfThePeerWhileTheWitnessIsSilent` | [resumed-site-trusts-old-witness-silence](bugs/resumed-site-trusts-old-witness-silence.md) |
+| PT2 | open | `TestLateRenewalKeepsHoldReleasedBesideAConcurrentPlacement` | [late-renewal-beside-another-hold](bugs/late-renewal-beside-another-hold.md) |
+| PT3 | fixed | `TestFeedHasMoreOnlyForTheTenantOfAnExpressCopy` | [feed-of-idle-tenant-in-a-catch-up](bugs/feed-of-idle-tenant-in-a-catch-up.md) |

@@ -69,12 +69,39 @@ One run each, without retries.
 Large files reach the limit between 4,500 and 6,000 actions/s, where the relay's p99 triples too. Small ones did not reach it at eight times the peak.
 During the catch-up the live p99 of a second rose to 692 ms, and no request waited over 1.5 s: [GT10](bugs/catch-up-starves-signers.md) did not show with small files.
 
+## With the second round trip
+
+The fix of [PC5](bugs/time-after-suspension.md#a-suspension-without-a-takeover-pc5) makes a step at its home wait for an outside round. Commit `19ee7271` ran on other machines, whose hosts were busier: 17% of the CPU time was stolen.
+
+| Three alternating runs | `19ee7271` | Release 0.3 |
+| --- | --- | --- |
+| Action with a file, p50 | 202, 191, 155 | 106, 113, 111 |
+| p99 | 715, 515, 469 | 421, 342, 363 |
+| Stage `admission`, p50 | 31, 27, 21 | 0 |
+| Stage `confirmation`, p50 | 84, 82, 74 | 46, 48, 47 |
+| Server's cores per node | 0.93, 0.89, 0.86 | 0.76, 0.75, 0.73 |
+
+In the second run the machines' time was 14% program, 36% kernel, 17% stolen, 4% disk wait and 29% idle. The death of a site with 3 million open envelopes gave a longest wait of 2.6 s, and a clean audit.
+
+**The hard case is a site's return under the peak of large files.** Site b was killed for 16 s under 3,000 actions/s of 400 KB, with retrying clients. One run each, on a third set of machines:
+
+| | `7b67754d` | The same without the [fixes of GT10](bugs/catch-up-starves-signers.md) in `0339e96c` | Release 0.3 |
+| --- | --- | --- | --- |
+| p99 of the 30 s | 16.0 s | 24.9 s | 4.9 s |
+| Longest wait | 25.0 s | 33.3 s | 13.4 s |
+| p99 of the 19th second after the return | 7.2 s | 10.4 s | 0.5 s |
+| Failed actions | 0 | 2 | 0 |
+
+An earlier run of `19ee7271` had a longest wait of 31.6 s, and site b still owed 13,000 files after 40 s. In it the slowest 1% spent 12.5 of their 13 s outside the server's stages, and every node of site a, but none of site b, logged 429 for `processing`.
+So the waits are repeats after 429. Probably site a takes all requests while site b is not ready, and must then also replicate them. The middle column was already overloaded before the return, in the first runs on its machines, so it shows little.
+**Release 0.4 is worse here than 0.3,** and no run says which fix is the cause.
+
 ## What stands in the way
 
-No speed work followed, because the bugs come first. In the order of their measured share:
+No speed work followed, because the bugs come first. Besides that return:
 
-1. **Signing is at 2.4 times its limit, and the machines mostly wait.** The freshness round and the wait for the echoed state add 24 to 30 ms of stages to the median. The round could run beside the body and the local copies,
+1. **Signing is at 3 to 4 times its limit, and requests mostly wait for other machines.** The freshness round and the wait for the echoed state add 24 to 30 ms of stages to the median, and the outside round about 20 more. The round could run beside the body and the local copies,
    since only the answer and the append depend on it, and a smaller quorum than a majority of the site would cut its messages. Both need the argument of [freshness rounds](freshness-rounds.md#design) again.
 2. **The catch-up is at 29 times its limit, with half of site b's CPU time idle.** The [throttle](backlog-cpu.md#the-throttle) aims at 60% utilization to protect live requests, and the last four nodes were among the busiest, so it probably set their rate.
    A shard's leader fetches its files, so idle nodes cannot help: 54 s pass between the median and the last.
-3. **A failover is within twice its limit.** The verdict's second is most of it.
+3. **A failover is at 1.6 to 2.5 times its limit.** The verdict's second is the largest part.

@@ -15,8 +15,8 @@ In HL1 to HL3 the fix's own test asserted the new bug, and the history checker h
 The second group of fixes, for the J ids and the bugs that the first had left open, repeated that: JM1, JM2, JM4, JN1 to JN6, JP1, JP2, JP5, JP8, JV1, JV2 and all JQ ids but JQ5 are bugs of fixes. In JP2 the checker had again copied the rule.
 Four of the bugs that testers found in the first group needed a node of release 0.3, or the moment of the rise (JU1 to JU4).
 
-In the third group, for the P ids, the fixes caused PN3, PO4, PR1, PR3, PR4, PT3, PT4 and PV1, and made PR2 worse. More were incomplete: a tester varied the finder's script by one fault, and the bug was back
-(PN1, PN2, PN4, PO1 to PO3, PS1 to PS4, PT1, PT2). Those testers found no loss of an acknowledged step or file.
+In the third group, for the P ids, the fixes caused PN3, PO4, PR1, PR3, PR4, PS5, PT3, PT4, PU3, PU5 and the crash PV2, and made PR2 and PV1 worse. More were incomplete: a tester varied the finder's script by one fault, and the bug was back
+(PN1, PN2, PN4, PO1 to PO3, PS1 to PS4, PT1, PT2, PU1). Those testers found no loss of an acknowledged step or file.
 
 ## Tests that changed
 
@@ -41,7 +41,7 @@ Testers who had not written them reviewed these changes. They found four tests o
 - GT4's test calls the eviction itself, so it does not show that followers evict. GT6's limits what a further tenant adds, because each node still checks each shard every 10 s.
 - `TestCatchUpDoesNotStarveLiveRequests` may fail instead of having to, because it passes in 2 of 12 runs.
 
-The fixes of the P ids changed these. Testers reviewed all but the last two rows.
+The fixes of the P ids changed these. Testers reviewed all but the last five rows.
 
 | Change | Tests |
 | --- | --- |
@@ -52,11 +52,16 @@ The fixes of the P ids changed these. Testers reviewed all but the last two rows
 | They follow a changed rule | `TestInterruptedUpdateIsReportedUntilAnyUpdateCompletesIt`, which now avoids the primary shard; `TestOnlyATakeoverThatVoidsCreatesFreesAKeyInDoubt`; `TestInvalidImportNamesItsMember` |
 | The marked test was rewritten with its fix | Those of EE8, JQ5, JP7 and JF1 |
 | Stricter, apart from 90 s of idle time that gives the witness evidence | PL1's test |
+| Four limits rose by the two hops of PO3's fix | `TestRequestsWaitForFewLocalHopsInSeries` |
+| It may fail with PV1's timeout, which can hide another violation in the same run | `TestReferencesBulkSendsAndPurgesRaceEviction` |
+| It failed in 2 of 8 runs under load. It now holds its first batch until the deletes have lasted, since a repair between them is the likely cause. That failure was not reproduced. | `TestDeleteDuringAnEarlierBatchOfAHandoffStaysInEffect` |
 | The recovery model applies PL1's rule only to a lost last copy, and its scenario has one fault, because two find PL2 | The recovery model |
 
 The models now have purges and the late abandonment of creates, and the checker has a check of `replaces` that does not copy the product's rule. PC5 has no test on processes; the finder's scripts show it.
 
 ## Cost
+
+These figures precede the second round trip of PC5's fix. [The runs on 2 x 40 machines](time-at-full-size.md) include it.
 
 `serafin bench --rate 3000 --duration 12s` on a local cluster of 2 x 3 nodes, on an otherwise idle machine with 32 cores. Three runs of each commit alternated.
 
@@ -84,6 +89,7 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 - A prune needs space for its record, and deletes expired records without a lock. A repository of format 1 whose cluster is gone never loses its shared files.
 - Below version 6: a rebuilt site can attach an abandoned location, nodes of release 0.3 pass creates over a new quota, and a chain that reads the two creates of a key at different sites may get no `duplicate_of`.
 - `SelectBundledFiles` counts a damaged manifest for all its files. A node that withdraws its erasure watermark may take the site's before a restored node has lowered that.
+- A node repeats its erasure pass after it deletes or hands off a copy that was fetched after its search, or receives over 8,192 unconfirmed copies between two polls. Steady load of that kind may delay the report.
 - Run once: a download of just over 1 MiB was aborted after its first chunk. A purge during it would explain that.
 
 ### Waits and limits

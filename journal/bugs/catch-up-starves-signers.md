@@ -48,3 +48,5 @@ A variant without any early refusal on the link had 2.6 and 5.7 s. None met the 
 The pushes cannot yield, because the only alternative is a `single_site` receipt.
 
 **Test of what stays open**, allowed to fail. `TestCatchUpDoesNotStarveLiveRequests` caps the returning site's network in virtual time, and allows 0.5 s beyond the usual wait.
+
+At 2 x 40 machines and the peak rate of large files, [the longest wait](../time-at-full-size.md#with-the-second-round-trip) was 25 to 32 s, against 13 s in release 0.3. The runs above precede the bound of 1 s on the wait for a push (PU3).
