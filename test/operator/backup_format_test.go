@@ -10,13 +10,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/clusterversion"
+	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/test/testcluster"
 )
 
 func TestRepositoryOfFirstFormatIsReadAndRaised(t *testing.T) {
 	t.Parallel()
-	f, directory, earlierDirectory := startFixture(t, testcluster.Options{}), t.TempDir(), t.TempDir()
-	release, api := testcluster.GetReleaseExecutable(t, "d58896e5"), f.NewClient()
+	// Nodes at cluster version 6 refuse the runs of release 0.3.
+	release := testcluster.GetReleaseExecutable(t, "d58896e5")
+	launcher := testcluster.NewLauncher(t, release)
+	options := testcluster.Options{Executable: launcher.Path, Directory: t.TempDir()}
+	testcluster.InitializeRelease(t, release, clusterversion.ExtendedRules, 4, &options)
+	f, directory, earlierDirectory := startFixture(t, options), t.TempDir(), t.TempDir()
+	require.NoError(t, f.File.Write(filepath.Join(f.Directory, "config", "operator", clusterfile.Name)))
+	api := f.NewClient()
 	repository := repositoryFlags{"--repository", directory, "--key-file", filepath.Join(t.TempDir(), "backup.key")}
 	runRelease := func(arguments ...string) error {
 		if output, err := exec.CommandContext(t.Context(), release, repository.newCommand(arguments...)...).CombinedOutput(); err != nil {
@@ -28,6 +36,12 @@ func TestRepositoryOfFirstFormatIsReadAndRaised(t *testing.T) {
 	require.NoError(t, errors.Join(api.PlaceHold(t.Context(), kept.ID, "case-1"), runRelease("init"), runRelease("run", "--dir", f.Directory)))
 	require.NoError(t, os.CopyFS(earlierDirectory, os.DirFS(directory)))
 	require.NoError(t, errors.Join(api.PlaceHold(t.Context(), kept.ID, "case-2"), api.PurgeEnvelope(t.Context(), purged.ID), runRelease("run", "--dir", f.Directory)))
+
+	for _, name := range []string{"witness", "a1", "a2", "a3", "b1", "b2", "b3"} {
+		launcher.SetExecutable(testcluster.GetExecutable(t), name)
+		f.ApplyFaults("stop "+name, "start "+name)
+		f.WaitUntilHealthy()
+	}
 
 	// The inventory gets the lines of the first run again, as after a slow run that has committed last.
 	for _, name := range []string{"checkpoint", "inventory"} {

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,10 +17,8 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/internal/cli/clusterfile"
-	"serafin.example/store/internal/cli/provision"
 	"serafin.example/store/internal/dev/devcluster"
 	"serafin.example/store/internal/dev/history/trial"
-	"serafin.example/store/internal/domain/auth"
 	"serafin.example/store/internal/net/versiontracker"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
@@ -51,37 +48,11 @@ func startRelease(t *testing.T, version clusterversion.Version, adjustments ...f
 		for _, adjust := range adjustments {
 			adjust(options)
 		}
-		// The cluster replaces these addresses with the ports that it reserves.
-		var machines strings.Builder
-		for index, site := range append(slices.Repeat([]string{"a"}, max(options.NodesPerSite, 3)), "b", "b", "b") {
-			fmt.Fprintf(&machines, "%s 127.0.0.%d rack=%[1]s%[3]d\n", site, index+1, (index+1)%3)
-		}
-		machines.WriteString("witness 127.0.0.100\n")
-		options.NodesPerSite = 0 // The configuration decides.
-		machinesPath := filepath.Join(t.TempDir(), "machines")
-		require.NoError(t, os.WriteFile(machinesPath, []byte(machines.String()), 0o600))
-		output, err := exec.CommandContext(t.Context(), f.previous, "init", "--machines", machinesPath,
-			"--dir", filepath.Join(options.Directory, "config"), "--shards", "12", "--tenant", "demo,other").CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		if version >= clusterversion.ExtendedRules {
-			issuePurgingTokens(t, filepath.Join(options.Directory, "config", "operator"))
-		}
+		testcluster.InitializeRelease(t, f.previous, version, 12, options)
 	})
 	// The operator directory still has the addresses of the machines file.
 	require.NoError(t, f.File.Write(filepath.Join(f.Directory, "config", "operator", clusterfile.Name)))
 	return f
-}
-
-// issuePurgingTokens replaces the first tokens of release 0.3, which lack the scope purge that the workload needs.
-func issuePurgingTokens(t *testing.T, operatorDirectory string) {
-	path := filepath.Join(operatorDirectory, clusterfile.Name)
-	file, err := clusterfile.Read(path)
-	require.NoError(t, err)
-	for tenant := range file.Tokens {
-		file.Tokens[tenant], err = provision.IssueToken(operatorDirectory, auth.Claims{TenantName: tenant, Scopes: auth.AllScopes}, 24*time.Hour)
-		require.NoError(t, err)
-	}
-	require.NoError(t, file.Write(path))
 }
 
 // upgradeInTurn follows the procedure of docs/deployment.md.
