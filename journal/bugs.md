@@ -870,3 +870,5 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | PT1 | fixed | `TestKeyInDoubtNeedsAProbeOfThePeerWhileTheWitnessIsSilent` | [resumed-site-trusts-old-witness-silence](bugs/resumed-site-trusts-old-witness-silence.md) |
 | PT2 | open | `TestLateRenewalKeepsHoldReleasedBesideAConcurrentPlacement` | [late-renewal-beside-another-hold](bugs/late-renewal-beside-another-hold.md) |
 | PT3 | fixed | `TestFeedHasMoreOnlyForTheTenantOfAnExpressCopy` | [feed-of-idle-tenant-in-a-catch-up](bugs/feed-of-idle-tenant-in-a-catch-up.md) |
+| PW1 | open | `TestGrowingAndShrinkingFailsNoRequest` | [single-failures-of-fetches](bugs/single-failures-of-fetches.md) |
+| PW2 | open | `TestOlderFlightIsNoProofOfAbsence` | [single-failures-of-fetches](bugs/single-failures-of-fetches.md) |

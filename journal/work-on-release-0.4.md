@@ -41,7 +41,7 @@ Testers who had not written them reviewed these changes. They found four tests o
 - GT4's test calls the eviction itself, so it does not show that followers evict. GT6's limits what a further tenant adds, because each node still checks each shard every 10 s.
 - `TestCatchUpDoesNotStarveLiveRequests` may fail instead of having to, because it passes in 2 of 12 runs.
 
-The fixes of the P ids changed these. Testers reviewed all but the last six rows.
+The fixes of the P ids changed these. Testers reviewed all but the last seven rows.
 
 | Change | Tests |
 | --- | --- |
@@ -56,6 +56,7 @@ The fixes of the P ids changed these. Testers reviewed all but the last six rows
 | It may fail with PV1's timeout, which can hide another violation in the same run | `TestReferencesBulkSendsAndPurgesRaceEviction` |
 | It failed in 2 of 8 runs under load. It now holds its first batch until the deletes have lasted, since a repair between them is the likely cause. That failure was not reproduced. | `TestDeleteDuringAnEarlierBatchOfAHandoffStaysInEffect` |
 | Since PP1 it makes its backups of release 0.3 before a rolling upgrade. Its assertions are unchanged. | `TestRepositoryOfFirstFormatIsReadAndRaised` |
+| They may fail with the messages of PW1 and PW2 | `TestGrowingAndShrinkingFailsNoRequest`, `TestOlderFlightIsNoProofOfAbsence` |
 | The recovery model applies PL1's rule only to a lost last copy, and its scenario has one fault, because two find PL2 | The recovery model |
 
 The models now have purges and the late abandonment of creates, and the checker has a check of `replaces` that does not copy the product's rule. PC5 has no test on processes; the finder's scripts show it.
