@@ -60,7 +60,7 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} shards and file groups have fewer than three copies at site {{ $labels.site }}."
+          summary: "{{ $value }} shards and file groups lack a copy at site {{ $labels.site }}."
           runbook: runbook.md#machine
 
       - alert: SerafinFilesLost
@@ -159,7 +159,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Site {{ $labels.site }} may lack files, and has not finished comparing them with the other site."
-          runbook: runbook.md#site
+          runbook: runbook.md#unavailable-file
 
       - alert: SerafinRecordBacklogStalled
         expr: >-

@@ -199,6 +199,6 @@ func (l *findingList) addSiteFindings(site, peer *SiteReport) {
 	}
 	if site.UnderReplicated > 0 {
 		l.addFinding(SeverityWarning, "under_replicated", "Repair runs by itself while three nodes of the site are up. Stop no further node of the site until it ends.",
-			"%d shards and file groups have fewer than three current copies at site %s.", site.UnderReplicated, site.Site)
+			"%d shards and file groups lack a current copy at site %s.", site.UnderReplicated, site.Site)
 	}
 }

@@ -71,7 +71,7 @@ type SiteReport struct {
 	Erasure *ErasureReport `json:"erasure,omitempty"`
 	// Archive is nil if the site has none.
 	Archive *archiveapi.Status `json:"archive,omitempty"`
-	// UnderReplicated counts shards and file groups with fewer than three current copies.
+	// UnderReplicated counts shards and file groups that lack a current copy.
 	UnderReplicated   int    `json:"under_replicated"`
 	MovingShards      int    `json:"moving_shards"`
 	MovingFileGroups  int    `json:"moving_file_groups"`

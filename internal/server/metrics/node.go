@@ -93,7 +93,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("partial_envelopes", "Envelopes of led shards that have only the first of their restored steps.", float64(merges.PartialEnvelopes))
 	emitGauge("lost_steps", "Steps that led shards have lost since the operator's last acknowledgement.", float64(merges.Loss.LostStepCount))
 	emitGauge("shards_with_possible_loss", "Led shards that may have lost steps since the operator's last acknowledgement.", float64(merges.Loss.PossibleShardCount))
-	emitGauge("under_replicated_groups", "This node's share of the shards and file groups with fewer than three current copies.", float64(sample.UnderReplicated))
+	emitGauge("under_replicated_groups", "This node's share of the shards and file groups that lack a current copy.", float64(sample.UnderReplicated))
 }
 
 func toFloat(isSet bool) float64 {
