@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -72,4 +73,50 @@ func TestRefusedReleaseDoesNotInterruptAHold(t *testing.T) {
 		}
 		s.CheckHistory()
 	})
+}
+
+// sendConditionalPlacement sends one PUT of a hold with revision to node a1, and returns the status code.
+func sendConditionalPlacement(t *testing.T, s *scenario.Scenario, id, name, revision string) int {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, s.GetNode("a1").URL+"/v1/envelopes/"+id+"/holds/"+name, http.NoBody)
+	require.NoError(t, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + s.File.Tokens[testcluster.Tenant]}, "Serafin-Holds-Revision": {revision}}
+	response, err := (&http.Transport{DialContext: s.File.DialContext, DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return response.StatusCode
+}
+
+// Hold y is placed at each offset during the release of hold x, which site b forwards to the home.
+func TestLateRenewalFailsAfterAReleaseThatOverlapsAnotherPlacement(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		ctx, siteA, siteB := t.Context(), s.Recorder.PickTarget(testcluster.Tenant, "a"), s.Recorder.PickTarget(testcluster.Tenant, "b")
+		overlapCount := 0
+		for offset := time.Duration(0); offset < 200*time.Millisecond; offset += 4 * time.Millisecond {
+			id := s.CreateEnvelope("a")
+			require.True(t, s.Recorder.PlaceHold(ctx, siteA, id, "x").IsSuccess())
+			condition := s.Recorder.ListHolds(ctx, siteA, id)
+			var clients sync.WaitGroup
+			clients.Go(func() { assert.True(t, s.Recorder.ReleaseHold(ctx, siteB, id, "x", condition).IsSuccess()) })
+			clients.Go(func() {
+				time.Sleep(offset)
+				assert.True(t, s.Recorder.PlaceHold(ctx, siteA, id, "y").IsSuccess())
+			})
+			revisions := make([]string, 80)
+			for index := range revisions {
+				time.Sleep(4 * time.Millisecond)
+				clients.Go(func() {
+					if list := s.Recorder.ListHolds(ctx, siteA, id); assert.True(t, list.IsSuccess()) && len(list.Holds.Names) == 2 {
+						revisions[index] = list.Holds.Revision
+					}
+				})
+			}
+			clients.Wait()
+			if revision := slices.Max(revisions); revision != "" {
+				overlapCount++
+				require.Equal(t, http.StatusConflict, sendConditionalPlacement(t, s, id, "x", revision), "offset %s", offset)
+			}
+		}
+		require.Positive(t, overlapCount)
+		s.CheckHistory()
+	}, withOneShard)
 }

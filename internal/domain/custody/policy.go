@@ -224,6 +224,18 @@ func (p *Policy) ReleaseRestriction(r *Restriction, hasPlacementIDs bool) *Restr
 	return release.replacePlacements(p.GetRevision()+1, release.listPlacements())
 }
 
+// AdmitReleases returns a copy of change, in which each release that p lacks has a revision above that of p, unless its restriction
+// stays active. The revision from ReleaseRestriction exceeds only that of the releaser's read, which a concurrent change may have raised.
+func (p *Policy) AdmitReleases(change *Policy) *Policy {
+	return change.mapRestrictions(func(r *Restriction) *Restriction {
+		release := &Policy{Restrictions: []*Restriction{r}}
+		if p.Includes(release) || Join(p, release).findRestriction(r).IsActive() {
+			return r
+		}
+		return r.replacePlacements(p.GetNextRevision(r.PlacedRevision), r.listPlacements())
+	})
+}
+
 // AdmitPlacement is PlaceHold for the restrictions of change that have placement. It returns a copy of change, in which
 // the revisions of those exceed that of p.
 func (p *Policy) AdmitPlacement(change *Policy, placement *Placement, seenRevision int64) (*Policy, *problem.Error) {

@@ -96,6 +96,21 @@ func (u TenantUpdate) CheckReleaseResults(previous, result *Policy) error {
 	return nil
 }
 
+// RaiseReleaseRevisions returns the releases that updated adds to previous, with a revision above that of result, which includes updated.
+// It returns nil if result has no concurrent change, or none of these restrictions is inactive in it.
+func RaiseReleaseRevisions(previous, updated, result *Policy) *Policy {
+	var releases []*Restriction
+	for _, r := range updated.GetRestrictions() {
+		if stored := result.findRestriction(r); !r.IsActive() && r.PlacedRevision > previous.GetRevision() && !stored.IsActive() {
+			releases = append(releases, result.ReleaseRestriction(stored, true))
+		}
+	}
+	if len(releases) == 0 || updated.Includes(result) {
+		return nil
+	}
+	return &Policy{Restrictions: releases}
+}
+
 // replaceRetention releases the periods in current and places the new one.
 func (u TenantUpdate) replaceRetention(current *Policy, placement *Placement, revision int64) (restrictions []*Restriction, _ *problem.Error) {
 	microseconds := u.Retention.Microseconds()

@@ -30,6 +30,8 @@ const (
 	CustodyAction_CUSTODY_ACTION_PLACE_HOLD CustodyAction = 1
 	// Joins change into the policy: at the home for an envelope, and at the receiving site for a tenant.
 	CustodyAction_CUSTODY_ACTION_JOIN CustodyAction = 2
+	// The envelope's home joins the releases in change, and assigns their revisions. Needs cluster version 6.
+	CustodyAction_CUSTODY_ACTION_RELEASE_HOLD CustodyAction = 3
 )
 
 // Enum value maps for CustodyAction.
@@ -38,11 +40,13 @@ var (
 		0: "CUSTODY_ACTION_READ",
 		1: "CUSTODY_ACTION_PLACE_HOLD",
 		2: "CUSTODY_ACTION_JOIN",
+		3: "CUSTODY_ACTION_RELEASE_HOLD",
 	}
 	CustodyAction_value = map[string]int32{
-		"CUSTODY_ACTION_READ":       0,
-		"CUSTODY_ACTION_PLACE_HOLD": 1,
-		"CUSTODY_ACTION_JOIN":       2,
+		"CUSTODY_ACTION_READ":         0,
+		"CUSTODY_ACTION_PLACE_HOLD":   1,
+		"CUSTODY_ACTION_JOIN":         2,
+		"CUSTODY_ACTION_RELEASE_HOLD": 3,
 	}
 )
 
@@ -450,11 +454,12 @@ const file_internal_records_shard_custody_proto_rawDesc = "" +
 	"\x05usage\x18\x01 \x01(\v2\x19.serafin.custody.v1.UsageR\x05usage\x122\n" +
 	"\x06policy\x18\x02 \x01(\v2\x1a.serafin.custody.v1.PolicyR\x06policy\x12.\n" +
 	"\x13is_policy_tentative\x18\x03 \x01(\bR\x11isPolicyTentative\x12#\n" +
-	"\rpolicy_digest\x18\x04 \x01(\fR\fpolicyDigest*`\n" +
+	"\rpolicy_digest\x18\x04 \x01(\fR\fpolicyDigest*\x81\x01\n" +
 	"\rCustodyAction\x12\x17\n" +
 	"\x13CUSTODY_ACTION_READ\x10\x00\x12\x1d\n" +
 	"\x19CUSTODY_ACTION_PLACE_HOLD\x10\x01\x12\x17\n" +
-	"\x13CUSTODY_ACTION_JOIN\x10\x02B.Z,serafin.example/store/internal/records/shardb\x06proto3"
+	"\x13CUSTODY_ACTION_JOIN\x10\x02\x12\x1f\n" +
+	"\x1bCUSTODY_ACTION_RELEASE_HOLD\x10\x03B.Z,serafin.example/store/internal/records/shardb\x06proto3"
 
 var (
 	file_internal_records_shard_custody_proto_rawDescOnce sync.Once

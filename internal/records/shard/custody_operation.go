@@ -28,6 +28,9 @@ func (r *CustodyRequest) isValid() bool {
 		return custody.CheckHoldName(r.HoldName) == nil && (r.Placement == nil || r.Placement.IsValid())
 	case CustodyAction_CUSTODY_ACTION_JOIN:
 		return r.Change.IsValid() && (r.Placement == nil || r.Placement.IsValid())
+	case CustodyAction_CUSTODY_ACTION_RELEASE_HOLD:
+		// With placements, the request waits until the shard has cluster version 6.
+		return r.Change.IsValid() && r.Change.HasPlacements()
 	default:
 		return false
 	}
@@ -38,6 +41,8 @@ func (r *CustodyRequest) ComputeChange(policy *custody.Policy, timeUnixMicro int
 	switch seenRevision := *cmp.Or(r.SeenRevision, new(int64(math.MaxInt64))); {
 	case r.Action == CustodyAction_CUSTODY_ACTION_PLACE_HOLD:
 		return policy.PlaceHold(r.HoldName, r.Placement, seenRevision, timeUnixMicro)
+	case r.Action == CustodyAction_CUSTODY_ACTION_RELEASE_HOLD:
+		return policy.AdmitReleases(r.Change), nil
 	case r.Placement != nil:
 		return policy.AdmitPlacement(r.Change, r.Placement, seenRevision)
 	default:

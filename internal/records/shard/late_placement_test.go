@@ -6,11 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/domain/custody"
-	"serafin.example/store/test/knownbug"
 )
 
 func TestLateRenewalKeepsHoldReleasedBesideAConcurrentPlacement(t *testing.T) {
-	knownbug.ExpectFailure(t, "PT2", "the late placement was accepted")
 	source, policy := custody.NewPlacementSource(), &custody.Policy{}
 	applyRequest := func(request *CustodyRequest, timeUnixMicro int64) (isAccepted bool) {
 		change, failure := request.ComputeChange(policy, timeUnixMicro)
@@ -24,7 +22,16 @@ func TestLateRenewalKeepsHoldReleasedBesideAConcurrentPlacement(t *testing.T) {
 	release := &custody.Policy{Restrictions: []*custody.Restriction{policy.ReleaseRestriction(policy.FindHold("x"), true)}}
 	require.True(t, applyRequest(newPlacement("y"), 2000))
 	renewal := newPlacement("x")
-	require.True(t, applyRequest(&CustodyRequest{Action: CustodyAction_CUSTODY_ACTION_JOIN, Change: release}, 3000))
+	releaseRequest := &CustodyRequest{Action: CustodyAction_CUSTODY_ACTION_RELEASE_HOLD, Change: release}
+	require.True(t, applyRequest(releaseRequest, 3000))
 	require.Equal(t, []string{"y"}, policy.ListHolds())
 	require.False(t, applyRequest(renewal, 4000), "the late placement was accepted")
+
+	nextPlacement := newPlacement("x")
+	require.True(t, applyRequest(releaseRequest, 5000))
+	require.True(t, applyRequest(nextPlacement, 6000), "a duplicate of the release has raised the revision")
+	require.True(t, applyRequest(newPlacement("z"), 7000))
+	require.True(t, applyRequest(releaseRequest, 8000))
+	require.Equal(t, []string{"x", "y", "z"}, policy.ListHolds())
+	require.EqualValues(t, 6000, policy.FindHold("x").PlacedRevision)
 }

@@ -83,8 +83,12 @@ func (s *EnvelopeService) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, 
 	if conflict := policy.CheckRelease(hold, seenRevision); conflict != nil {
 		return conflict
 	}
-	change := &custody.Policy{Restrictions: []*custody.Restriction{policy.ReleaseRestriction(hold, s.hasPlacementIDs())}}
-	if policy, err = s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: shard.CustodyAction_CUSTODY_ACTION_JOIN, Change: change}); err != nil {
+	hasPlacementIDs, action := s.hasPlacementIDs(), shard.CustodyAction_CUSTODY_ACTION_JOIN
+	if hasPlacementIDs {
+		action = shard.CustodyAction_CUSTODY_ACTION_RELEASE_HOLD
+	}
+	change := &custody.Policy{Restrictions: []*custody.Restriction{policy.ReleaseRestriction(hold, hasPlacementIDs)}}
+	if policy, err = s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: action, Change: change}); err != nil {
 		return err
 	}
 	return policy.FindHold(name).CheckReleaseResult(seenRevision)

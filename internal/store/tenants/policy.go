@@ -37,6 +37,12 @@ func (s *Service) UpdateTenant(ctx context.Context, update custody.TenantUpdate)
 	if tenant.Policy, err = s.JoinTenantPolicy(ctx, tenant, custody.Join(policy, tenant.Policy), update.QuotaBytes != nil); err != nil {
 		return Tenant{}, err
 	}
+	// A read may have seen a concurrent change before the releases. No single shard orders the two, so the result bounds its revision.
+	if releases := custody.RaiseReleaseRevisions(previous, policy, tenant.Policy); releases != nil {
+		if tenant.Policy, err = s.JoinTenantPolicy(ctx, tenant, custody.Join(tenant.Policy, releases), false); err != nil {
+			return Tenant{}, err
+		}
+	}
 	if err := s.releaseAlias(ctx, tenant); err != nil {
 		return Tenant{}, err
 	}

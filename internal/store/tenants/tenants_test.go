@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
@@ -236,4 +237,42 @@ func TestReleaseOfATenantHoldEndsNoPlacementThatWasWrittenAfterItsRead(t *testin
 	require.NoError(t, err)
 	_, err = service.UpdateTenant(t.Context(), custody.TenantUpdate{TenantName: "acme", ReleasedHolds: []string{"case"}, SeenRevision: seen.Policy.GetRevision()})
 	require.ErrorContains(t, err, "on which the release is based")
+}
+
+func TestLatePlacementDoesNotOutlastAReleaseWithAConcurrentChange(t *testing.T) {
+	for name, updates := range map[string][3]custody.TenantUpdate{
+		"placement of another hold": {{Holds: []string{"x"}}, {ReleasedHolds: []string{"x"}}, {Holds: []string{"y"}}},
+		"release of another hold":   {{Holds: []string{"x"}}, {ReleasedHolds: []string{"x"}}, {ReleasedHolds: []string{"z"}}},
+		"shorter retention":         {{Retention: new(time.Hour)}, {Retention: new(time.Minute), AllowsShorterRetention: true}, {Holds: []string{"y"}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			service, _ := newFakeService()
+			concurrentService, submit, once := &Service{options: service.options}, service.options.SubmitOperation, sync.Once{}
+			placement, release, concurrent := updates[0], updates[1], updates[2]
+			placement.TenantName, release.TenantName, concurrent.TenantName = "acme", "acme", "acme"
+			_, err := service.UpdateTenant(t.Context(), custody.TenantUpdate{TenantName: "acme", Holds: []string{"z"}})
+			require.NoError(t, err)
+			placed, err := service.UpdateTenant(t.Context(), placement)
+			require.NoError(t, err)
+			release.SeenRevision, concurrent.SeenRevision = placed.Policy.GetRevision(), placed.Policy.GetRevision()
+			service.options.SubmitOperation = func(ctx context.Context, id ids.Shard, operation *shard.Operation) (*shard.Result, error) {
+				if operation.Custody != nil {
+					once.Do(func() {
+						changed, err := concurrentService.UpdateTenant(ctx, concurrent)
+						assert.NoError(t, err)
+						placement.SeenRevision = changed.Policy.GetRevision()
+					})
+				}
+				return submit(ctx, id, operation)
+			}
+			released, err := service.UpdateTenant(t.Context(), release)
+			require.NoError(t, err)
+
+			_, err = service.UpdateTenant(t.Context(), placement)
+			require.ErrorContains(t, err, "has changed since revision")
+			placement.SeenRevision = released.Policy.GetRevision()
+			_, err = service.UpdateTenant(t.Context(), placement)
+			require.NoError(t, err, "a placement that has read the release")
+		})
+	}
 }
