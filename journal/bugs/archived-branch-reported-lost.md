@@ -1,15 +1,20 @@
-# PS1: the files of a fork's archived branch are reported as lost
+# PS1, QE1: a merge relied on a bundle that the site could not serve
 
-**Open. Found by** an independent tester of the fix of [PB9](merge-ignores-archive.md), a model. Release 0.3 has the same symptom.
+**Found by** an independent tester of the fix of [PB9](merge-ignores-archive.md), a model (PS1), and by a developer, a model, who reproduced a suspicion (QE1). Release 0.3 has the symptom of PS1.
 
-**Symptom.** An envelope is completed, archived and evicted. Both sites are restored from earlier snapshots, and the envelope gets another step. When the newest disk returns, the merge records the fork.
-Both sites then raise `files_lost` and stay `catching_up`, and the branch's files answer 503, although both archives have them.
-`fork resolve` to the archived branch makes them readable. After a resolution to the other branch, only an upload of the files or `accept-lost-files` ends the state.
+**Symptom.** An envelope is completed, archived and evicted. Both sites are restored from earlier snapshots, and then the newest disk returns.
 
-**Cause.** `planChain` counts a bundle's files as present for a fork as for an extension. The drain adopts a bundle only for the envelope's current terminal chain, so the files of another branch get no locator.
+- PS1: the envelope had got another step, so the merge recorded a fork. Both sites raised `files_lost` and stayed `catching_up`, although both archives had the branch's files.
+- QE1: the bundle was damaged at both sites, in its manifest or in its files. The merge restored the steps, and an envelope that had been served answered 503, as in [HM3](merge-adds-steps-without-files.md).
 
-**Rejected.** To count a bundle only for an extension brings back PB9 for forks: the acknowledged branch stays in the quarantine, the status says that neither site has its files, and the operator cannot choose it.
+**Cause.** The merge counted the files of any bundle that ended with the chain's last step, and read only its manifest. The drain adopts only a bundle of the envelope's terminal chain, and repairs a damaged one only if the other site has the files.
 
-**Fix left to try.** Before it records such a fork, the merge copies the branch's files from the bundle to the hot tier.
+**Fix.** The merge verifies the whole bundle, and counts it only if it is intact and the steps extend the chain. In every other case it copies the files that the envelope's bundles deliver to the hot tier, and then counts only hot files.
+If a bundle is damaged, it asks the other site to do the same with its own, from cluster version 6.
 
-**Test.** `TestForkWithAnArchivedBranchReportsNoLostFile` is marked as expected to fail.
+**Rejected.** To count a bundle only for an extension, without the copy, brings back PB9 for forks.
+
+**Cost.** A merge reads each such bundle whole. The copied files stay hot until the envelope is archived again, and have a new grace period.
+With a damaged bundle, the merge waits for the other site's archive unless that site is gone. Below cluster version 6, its steps stay in the quarantine.
+
+**Tests.** `TestForkWithAnArchivedBranchReportsNoLostFile`, `TestMergeAddsNoStepWhoseBundlesAreDamagedAtBothSites`. `TestMergeTakesTheFilesOfADamagedBundleFromThePeerSite` guards a case that worked before.

@@ -8,10 +8,10 @@ The status said that neither site had their files, which left only `site acknowl
 **Cause.** After a reported loss a step needs its files. The lookup finds an archived file only through a locator, which the envelope gets only after its steps are back.
 
 **Fix.** Before it leaves out a step, the merge lists the envelope's bundles. The files of a bundle that ends with the chain's last step count as present, and the drain then adopts it.
-A bundle of a later step does not count, because an open envelope adopts none, and would answer 503 as in HM3. While the archive fails, the replica counts as unmerged.
+[PS1 and QE1](archived-branch-reported-lost.md) changed the rule for every other bundle. While the archive fails, the replica counts as unmerged.
 
-**Cost.** One listing and one read of a manifest for each such envelope and replica. After a loss, a failing archive delays the merges of replicas that have steps without hot files.
+**Cost.** One listing and one read of a bundle for each such envelope and replica. After a loss, a failing archive delays the merges of replicas that have steps without hot files.
 
-**What remains.** A merge searches only its own site's archive. If that has lost the bundle too, the steps need a disk of the other site, or a copy of the file by upload.
+**What remains.** A merge asks the other site only for a damaged bundle. If its own archive has no bundle of the envelope, the steps need a disk of the other site, or a copy of the file by upload.
 
 **Test.** `TestMergeRestoresStepsWhoseFilesAreOnlyInTheArchive`.

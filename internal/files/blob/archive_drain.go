@@ -5,9 +5,12 @@ package blob
 import (
 	"context"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/storeapi"
+	"serafin.example/store/internal/files/pack"
 )
 
 type purgeCheckKey struct{}
@@ -39,4 +42,33 @@ func (f *BacklogFetcher) DrainBundled(ctx context.Context, files []ids.FileInfo,
 		failures = append(failures, f.promoteFiles(ctx, unevicted)...)
 	}
 	return failures
+}
+
+// PromoteFromBundle stores file as an upload, unless it is durable at this site. readRange returns verified bytes from a bundle
+// that no locator names, and its error is the result.
+func (f *BacklogFetcher) PromoteFromBundle(ctx context.Context, file ids.FileInfo, readRange func(ctx context.Context, offset, length int64) ([]byte, error)) error {
+	if err := f.promotionBatches.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer f.promotionBatches.Release(1)
+	var firstReadErr atomic.Pointer[error]
+	source := func(ctx context.Context, reads []*chunkRead) error {
+		for _, read := range reads {
+			offset := int64(read.index) * pack.ChunkSize
+			data, err := readRange(ctx, offset, min(file.Size-offset, pack.ChunkSize))
+			if err != nil {
+				firstReadErr.CompareAndSwap(nil, &err)
+				return err
+			}
+			read.answer, read.data = answer(file.Size), data
+		}
+		return nil
+	}
+	if len(f.drainBatch(ctx, []ids.FileInfo{file}, source, f.copyBatchToSite, time.Time{})) == 0 {
+		return nil
+	}
+	if err := firstReadErr.Load(); err != nil {
+		return *err
+	}
+	return newNoAnswerError(file.Key)
 }

@@ -277,7 +277,7 @@ func (p *pass) compareTasks(ctx context.Context, tasks []task) (changes []*shard
 // planChain verifies only a chain that is needed. An equal hash in the live shard vouches for the others.
 func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.SourceChain, live *shard.Comparison) (*shard.Operation, error) {
 	changes := p.changes.RestrictToChain(chain, live)
-	stepCount, _ := DecideChain(chain, live, changes)
+	stepCount, isFork := DecideChain(chain, live, changes)
 	validCount, damage := envelope.VerifyChain(key.GetID(), chain.Branch[:stepCount].GetSteps(), p.sealKeys.GetSealKeys())
 	p.source.RecordDamage(damage)
 	for index := int(live.StoredVersion); index < validCount; index++ {
@@ -291,10 +291,7 @@ func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.S
 		// The envelope is served without these steps already, and would answer 503 with one that lacks a file.
 		servableCount, err := p.countServableSteps(ctx, key, chain.Branch[:validCount], int(live.StoredVersion))
 		if err == nil && servableCount < validCount {
-			var isArchived bool
-			if isArchived, err = p.isServableFromArchive(ctx, key, chain.Branch[servableCount:validCount]); isArchived {
-				servableCount = validCount
-			}
+			servableCount, err = p.countServableWithArchive(ctx, key, chain.Branch[:validCount], servableCount, isFork)
 		}
 		if err != nil {
 			return nil, err
@@ -302,7 +299,7 @@ func (p *pass) planChain(ctx context.Context, key ids.EnvelopeKey, chain shard.S
 		p.awaitsFiles, validCount = p.awaitsFiles || servableCount < validCount, servableCount
 	}
 	chain.Branch = chain.Branch[:validCount]
-	stepCount, isFork := DecideChain(chain, live, changes)
+	stepCount, isFork = DecideChain(chain, live, changes)
 	var change *shard.Operation
 	switch {
 	case stepCount == 0:
@@ -333,19 +330,28 @@ func (p *pass) countServableSteps(ctx context.Context, key ids.EnvelopeKey, step
 	return len(steps), nil
 }
 
-// isServableFromArchive reports whether this site has a bundle that ends with steps, and a site has their files outside that bundle.
-// The drain adopts a bundle only for a terminal envelope, so the bundle serves no shorter chain.
-func (p *pass) isServableFromArchive(ctx context.Context, key ids.EnvelopeKey, steps shard.Branch) (bool, error) {
+// countServableWithArchive raises servableCount, a result of countServableSteps, by the steps whose files the envelope's bundles provide.
+// The drain adopts a bundle only for the terminal chain of its envelope, so the files of a fork or a shorter chain must become hot.
+func (p *pass) countServableWithArchive(ctx context.Context, key ids.EnvelopeKey, steps shard.Branch, servableCount int, isFork bool) (int, error) {
 	var files []ids.FileInfo
-	for _, stored := range steps {
+	for _, stored := range steps[servableCount:] {
 		files = append(files, stored.Step.Request.GetFileInfos(key.GetTenant())...)
 	}
-	bundled, err := p.live.SelectBundledFiles(ctx, p.shard, key, ids.Hash(steps[len(steps)-1].Step.Hash), files)
-	if len(bundled) == 0 {
-		return false, err
+	var adoptedHash ids.Hash
+	if !isFork {
+		adoptedHash = ids.Hash(steps[len(steps)-1].Step.Hash)
 	}
-	isAbsent, err := p.live.isAnyFileAbsent(ctx, slices.DeleteFunc(files, func(file ids.FileInfo) bool { return slices.Contains(bundled, file) }))
-	return !isAbsent && err == nil, err
+	adopted, hasBundle, err := p.live.RecoverBundledFiles(ctx, p.shard, key, adoptedHash, files)
+	if err != nil || !hasBundle {
+		return servableCount, err
+	}
+	if len(adopted) == 0 {
+		return p.countServableSteps(ctx, key, steps, servableCount)
+	}
+	if isAbsent, err := p.live.isAnyFileAbsent(ctx, slices.DeleteFunc(files, func(file ids.FileInfo) bool { return slices.Contains(adopted, file) })); isAbsent || err != nil {
+		return servableCount, err
+	}
+	return len(steps), nil
 }
 
 // listRequiredFiles returns the files without which the chain's step at index is not restored.

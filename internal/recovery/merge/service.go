@@ -59,8 +59,8 @@ type LiveSite struct {
 	StartCall      func(ids.Shard, *shard.Call, time.Duration, func(*shard.Reply, error))
 	Files          Files
 	IsPeerSiteGone func() bool
-	// SelectBundledFiles is archiver.Service.SelectBundledFiles.
-	SelectBundledFiles func(context.Context, ids.Shard, ids.EnvelopeKey, ids.Hash, []ids.FileInfo) ([]ids.FileInfo, error)
+	// RecoverBundledFiles is archiver.Service.RecoverBundledFiles.
+	RecoverBundledFiles func(context.Context, ids.Shard, ids.EnvelopeKey, ids.Hash, []ids.FileInfo) (adopted []ids.FileInfo, hasBundle bool, err error)
 	// CountUnderReplicated is sitemap.Manager.CountUnderReplicated.
 	CountUnderReplicated func(context.Context) int
 }

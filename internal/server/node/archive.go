@@ -27,7 +27,7 @@ func (n *node) createArchiver() {
 	n.archiver = archiver.New(archiver.Options{
 		Transport: n.transport, IsUp: n.liveness.IsUp, SiteMap: n.siteMap, Shards: n.shards, ShardCount: n.process.ShardCount, Archives: n.archives,
 		Files: n.files, Packs: n.packs, Budget: n.background, Memory: n.admission.Memory, SpoolDirectory: filepath.Join(n.dataDirectory, "spool"), GetTime: n.clock.GuessTime,
-		EraseWithin: n.process.GetEraseWithin(), Configured: n.process.Archives[n.process.Self.GetSite().String()],
+		EraseWithin: n.process.GetEraseWithin(), Configured: n.process.Archives[n.process.Self.GetSite().String()], IsPeerSiteGone: n.liveness.IsPeerSiteGone, GetPeerNodes: n.getPeerNodes,
 	})
 	n.shards.SetArchiver(n.archiver)
 }

@@ -17,6 +17,6 @@ func (n *node) serveQuarantine() {
 func (n *node) startMerging() {
 	n.cleanups = append(n.cleanups, n.merge.Start(&merge.LiveSite{
 		StartCall: n.shards.StartCall, Files: n.files.Resolver, IsPeerSiteGone: n.liveness.IsPeerSiteGone, CountUnderReplicated: n.siteMap.CountUnderReplicated,
-		SelectBundledFiles: n.archiver.SelectBundledFiles,
+		RecoverBundledFiles: n.archiver.RecoverBundledFiles,
 	}))
 }

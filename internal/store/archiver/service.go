@@ -42,6 +42,8 @@ const (
 type Options struct {
 	Transport      *transport.Transport
 	IsUp           func(ids.NodeID) bool
+	IsPeerSiteGone func() bool
+	GetPeerNodes   func() []ids.NodeID
 	SiteMap        *sitemap.Manager
 	Shards         *shardhost.Host
 	ShardCount     int
@@ -129,6 +131,7 @@ func New(options Options) *Service {
 	}
 	options.Transport.Handle(methodCallNode, transport.ScopeSite, s.handleNodeCall)
 	options.Transport.Handle(methodReportDamage, transport.ScopeSite, s.handleDamageReport)
+	options.Transport.Handle(methodPromoteFiles, transport.ScopeCluster, s.handlePromotion)
 	return s
 }
 
