@@ -12,12 +12,10 @@ import (
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cluster/membership/nodeapi"
 	"serafin.example/store/internal/dev/history"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/testcluster"
 )
 
 func TestGrowingAndShrinkingFailsNoRequest(t *testing.T) {
-	knownbug.AllowFailure(t, "PW1", "file_unavailable neither site has an intact copy")
 	testcluster.ReserveSlots(t, 2) // The cluster doubles in size.
 	s := startScenario(t, 3, time.Hour)
 	require.ErrorContains(t, runNodeCommand(t, s.Directory, nil, "decommission", "a1"), "needs at least 3")
