@@ -8,7 +8,7 @@
 
 **Fix.** The release of a tenant's or an envelope's hold, and the shortening of a retention, raise the revision by 1. A revision from the clock could exceed that of a placement in flight, which a release based on it would then end unseen.
 
-**What remains.** The `DELETE` of an envelope's hold that is not active stores nothing, so it does not stop a delayed first placement. [PT2](late-renewal-beside-another-hold.md) was a further case.
+**Further cases** were [PT2](late-renewal-beside-another-hold.md) and [QH1](release-of-absent-hold-stores-nothing.md).
 
 **Tests.** `TestLatePlacementOfAnActiveRestrictionDoesNotOutlastItsRelease` and `TestLateRenewalKeepsHoldReleased` fail without the fix.
 

@@ -120,3 +120,20 @@ func TestLateRenewalFailsAfterAReleaseThatOverlapsAnotherPlacement(t *testing.T)
 		s.CheckHistory()
 	}, withOneShard)
 }
+
+func TestLatePlacementFailsAfterTheReleaseOfAnInactiveHold(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		ctx, id, api, target := t.Context(), createCompletedEnvelope(s, "a"), s.NewClient(), s.Recorder.PickTarget(testcluster.Tenant, "b")
+		for _, state := range []string{"never placed", "released"} {
+			revision := s.Recorder.ListHolds(ctx, target, id).Holds.Revision
+			require.NoError(t, api.ReleaseHold(ctx, id, "case"))
+			require.Equal(t, http.StatusConflict, sendConditionalPlacement(t, s, id, "case", revision), "the hold was %s", state)
+			require.Equal(t, http.StatusNoContent, sendConditionalPlacement(t, s, id, "other", revision))
+			require.NoError(t, api.PlaceHold(ctx, id, "case"))
+			require.Equal(t, []string{"case", "other"}, s.Recorder.ListHolds(ctx, target, id).Holds.Names)
+			require.NoError(t, api.ReleaseHold(ctx, id, "case"))
+			require.NoError(t, api.ReleaseHold(ctx, id, "other"))
+		}
+		s.WaitForSuccess("b", s.NewPurge(id))
+	}, withOneShard)
+}

@@ -26,6 +26,8 @@ const (
 	MaxHoldCount = 100
 	// maxPolicySize is the encoded size beyond which a policy takes no further placement, because no release is forgotten.
 	maxPolicySize = 512 << 10
+	// maxPolicySizeForUnknownHolds keeps the releases of names that were never placed from exhausting maxPolicySize.
+	maxPolicySizeForUnknownHolds = maxPolicySize / 2
 	// maxRevision leaves room for GetNextRevision.
 	maxRevision = 1 << 62
 	// UnknownRetentionStart is later than any time, so Join replaces it with the first one.
@@ -222,6 +224,23 @@ func (p *Policy) ReleaseRestriction(r *Restriction, hasPlacementIDs bool) *Restr
 		return release
 	}
 	return release.replacePlacements(p.GetRevision()+1, release.listPlacements())
+}
+
+// ReleaseHold returns the change that releases a hold, or nil if the release stores nothing. With hasPlacementIDs it also
+// records the release of an inactive hold, so that a delayed placement fails, unless a release has followed the read with seenRevision.
+func (p *Policy) ReleaseHold(name string, seenRevision int64, hasPlacementIDs bool) (*Policy, *problem.Error) {
+	hold := p.FindHold(name)
+	switch conflict := p.CheckRelease(hold, seenRevision); {
+	case conflict != nil:
+		return nil, conflict
+	case hold.IsActive():
+	case !hasPlacementIDs, hold.GetPlacedRevision() > seenRevision, hold == nil && p.SizeVT() > maxPolicySizeForUnknownHolds:
+		return nil, nil
+	case hold == nil:
+		// With sequence number 0 the release ends no placement, not even one that a merge or a restore adds later.
+		hold = &Restriction{HoldName: name, Placements: []*Placement{{WriterId: legacyWriterID}}}
+	}
+	return &Policy{Restrictions: []*Restriction{p.ReleaseRestriction(hold, hasPlacementIDs)}}, nil
 }
 
 // AdmitReleases returns a copy of change, in which each release that p lacks has a revision above that of p, unless its restriction

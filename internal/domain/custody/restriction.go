@@ -58,7 +58,7 @@ func (r *Restriction) checkPlacement(seenRevision int64) *problem.Error {
 	if r.GetPlacedRevision() <= seenRevision || r.IsActive() {
 		return nil
 	}
-	return problem.Errorf(problem.VersionConflict, "%s was placed and released, and has changed since revision %d, on which this placement is based", r.Describe(), seenRevision)
+	return problem.Errorf(problem.VersionConflict, "%s was released, and has changed since revision %d, on which this placement is based", r.Describe(), seenRevision)
 }
 
 // Describe returns the kind of r, and its name or period.

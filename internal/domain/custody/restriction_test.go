@@ -148,3 +148,41 @@ func TestLateAttemptOfPlacementChangesNothing(t *testing.T) {
 	require.Nil(t, failure)
 	require.Equal(t, []string{"case"}, Join(released, change).ListHolds())
 }
+
+func TestReleaseOfAnUnknownHoldEndsNoPlacement(t *testing.T) {
+	current := (&Policy{}).NewPlacement("other", 100)
+	change, conflict := current.ReleaseHold("case", current.GetRevision(), true)
+	require.Nil(t, conflict)
+	encoded, err := current.AdmitReleases(change).MarshalVT()
+	require.NoError(t, err)
+	decoded := &Policy{}
+	require.NoError(t, decoded.UnmarshalVT(encoded))
+	require.True(t, decoded.IsValid() && decoded.HasPlacements())
+	released := Join(current, decoded)
+	require.Equal(t, []string{"other"}, released.ListHolds())
+
+	for _, revision := range []int64{1, released.GetRevision(), 200} {
+		for _, placement := range []*Placement{nil, NewPlacementSource().NewPlacement()} {
+			lost, _ := (&Policy{}).PlaceHold("case", placement, 0, revision)
+			for _, restored := range []*Policy{Join(released, lost), Join(lost, released.OmitUnprovenReleases(lost))} {
+				require.True(t, restored.IsValid())
+				require.Equal(t, []string{"case", "other"}, restored.ListHolds(), "revision %d, placement %v", revision, placement)
+			}
+		}
+	}
+}
+
+func TestReleaseOfAnInactiveHoldMayStoreNothing(t *testing.T) {
+	policy := &Policy{}
+	change, _ := policy.ReleaseHold("case", 0, false)
+	require.Nil(t, change, "cluster version 5")
+	policy, _ = policy.ReleaseHold("case", 0, true)
+	change, _ = policy.ReleaseHold("case", 0, true)
+	require.Nil(t, change, "a duplicate of the release would fail a later placement")
+
+	for index, change := 0, policy; change != nil; index++ {
+		policy = Join(policy, change)
+		require.Nil(t, policy.checkSize(), "releases alone prevent a placement")
+		change, _ = policy.ReleaseHold(fmt.Sprintf("%0255d", index), policy.GetRevision(), true)
+	}
+}

@@ -76,18 +76,20 @@ func (s *EnvelopeService) PlaceHold(ctx context.Context, key ids.EnvelopeKey, na
 // ReleaseHold implements storeapi.Store. It reads the placement first, so that no delayed attempt can end a later one.
 func (s *EnvelopeService) ReleaseHold(ctx context.Context, key ids.EnvelopeKey, name string, seenRevision int64) error {
 	policy, err := s.ReadHolds(ctx, key)
-	hold := policy.FindHold(name)
-	if err != nil || !hold.IsActive() {
+	if err != nil {
 		return err
-	}
-	if conflict := policy.CheckRelease(hold, seenRevision); conflict != nil {
-		return conflict
 	}
 	hasPlacementIDs, action := s.hasPlacementIDs(), shard.CustodyAction_CUSTODY_ACTION_JOIN
 	if hasPlacementIDs {
 		action = shard.CustodyAction_CUSTODY_ACTION_RELEASE_HOLD
 	}
-	change := &custody.Policy{Restrictions: []*custody.Restriction{policy.ReleaseRestriction(hold, hasPlacementIDs)}}
+	change, conflict := policy.ReleaseHold(name, seenRevision, hasPlacementIDs)
+	if conflict != nil {
+		return conflict
+	}
+	if change == nil {
+		return nil
+	}
 	if policy, err = s.submitCustodyRequest(ctx, key, &shard.CustodyRequest{Action: action, Change: change}); err != nil {
 		return err
 	}

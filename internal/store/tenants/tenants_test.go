@@ -191,7 +191,7 @@ func TestLatePlacementThatHasReadATenantHoldDoesNotOutlastItsRelease(t *testing.
 	for _, fake := range shards {
 		require.Empty(t, fake.policies[placed.ID].ListHolds(), "the hold is active again")
 	}
-	require.ErrorContains(t, err, "was placed and released")
+	require.ErrorContains(t, err, "was released")
 }
 
 func TestLatePlacementOfAnActiveRestrictionDoesNotOutlastItsRelease(t *testing.T) {
