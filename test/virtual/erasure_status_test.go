@@ -155,16 +155,29 @@ func TestShortRestartDoesNotRenewTheGracePeriodOfAPurgedFile(t *testing.T) {
 	}, useDeadlineBelowGracePeriod)
 }
 
-func TestDiskReplacementDoesNotRenewTheGracePeriodOfAPurgedFile(t *testing.T) {
-	knownbug.ExpectFailure(t, "PK1", "the file has missed its deadline")
+// requireErasureAfterDiskReplacements replaces the disks of nodes in turn, after the grace period and directly before the purge.
+func requireErasureAfterDiskReplacements(t *testing.T, nodes ...string) {
 	runSlowErasureTest(t, func(t *testing.T, f *erasureFixture) {
 		time.Sleep(longGracePeriod + 5*time.Second)
-		f.InjectFaults("wipe a1", "start a1")
-		f.WaitForRecovery()
+		for _, node := range nodes {
+			f.InjectFaults("wipe "+node, "start "+node)
+			f.WaitForRecovery()
+		}
 		f.WaitForSuccess("b", f.NewPurge(f.envelopeID))
 		time.Sleep(erasureDeadline)
-		require.Empty(t, f.findMarkerFiles("a", f.markers...), "the file has missed its deadline")
+		for _, site := range history.Sites {
+			require.Empty(t, f.findMarkerFiles(site, f.markers...), "the file has missed its deadline")
+		}
 	}, useDeadlineBelowGracePeriod)
+}
+
+func TestDiskReplacementDoesNotRenewTheGracePeriodOfAPurgedFile(t *testing.T) {
+	requireErasureAfterDiskReplacements(t, "a1")
+}
+
+func TestTwoDiskReplacementsDoNotRenewTheGracePeriodOfAPurgedFile(t *testing.T) {
+	knownbug.ExpectFailure(t, "QE2", "the file has missed its deadline")
+	requireErasureAfterDiskReplacements(t, "a1", "a2")
 }
 
 func TestSiteWithoutLeadersDoesNotReportAnErasure(t *testing.T) {

@@ -13,6 +13,8 @@ type DeleteCondition struct {
 	UploadedBefore time.Time
 	// IsReferenced means that the caller has found an envelope that lists the file. It affects only GetDeletedRepairTime.
 	IsReferenced bool
+	// IgnoresRepairTime means that the caller has ruled out an earlier upload since UploadedBefore, which then applies only to OriginUpload.
+	IgnoresRepairTime bool
 }
 
 // Pin is Stat, and makes Delete refuse the file at epoch and below, even if it arrives later.
@@ -34,7 +36,8 @@ func (s *Store) meetsCondition(e entry, condition DeleteCondition) bool {
 	s.floorMutex.Lock()
 	defer s.floorMutex.Unlock()
 	// A copy with OriginDeleted has the time of its repair, at which its site had ruled out a recent upload.
-	isInGracePeriod := e.hasCopy() && e.origin != OriginDeleted && e.uploadUnixMicro >= condition.UploadedBefore.UnixMicro()
+	mayBeUpload := e.origin == OriginUpload || e.origin != OriginDeleted && !condition.IgnoresRepairTime
+	isInGracePeriod := e.hasCopy() && mayBeUpload && e.uploadUnixMicro >= condition.UploadedBefore.UnixMicro()
 	return s.hasFloor && condition.Epoch >= s.epochFloor && !isInGracePeriod
 }
 

@@ -26,7 +26,7 @@ func (r *round) evictFiles(keys []ids.FileKey) (postponed []ids.FileKey, err err
 
 // selectDeletable drops the files that no node holds.
 func (r *round) selectDeletable(keys []ids.FileKey) (passed, postponed []ids.FileKey, err error) {
-	files, err := checkCopies(r.site, r.placement, keys, r.epoch)
+	files, err := checkCopies(r.site, r.placement, keys, r.epoch, false)
 	for index, file := range files {
 		if !file.isRetained() && len(file.deletableNodes) > 0 {
 			passed = append(passed, keys[index])

@@ -150,6 +150,10 @@ const (
 	FileState_FILE_STATE_RETAINED  FileState = 0
 	FileState_FILE_STATE_DELETABLE FileState = 1
 	FileState_FILE_STATE_ABSENT    FileState = 2
+	// FILE_STATE_DELETABLE for a confirmed copy, which shows that the node has had no upload inside the grace period.
+	FileState_FILE_STATE_EXPIRED FileState = 3
+	// The copy is deletable only with ignores_repair_time.
+	FileState_FILE_STATE_REPAIRED FileState = 4
 )
 
 // Enum value maps for FileState.
@@ -158,11 +162,15 @@ var (
 		0: "FILE_STATE_RETAINED",
 		1: "FILE_STATE_DELETABLE",
 		2: "FILE_STATE_ABSENT",
+		3: "FILE_STATE_EXPIRED",
+		4: "FILE_STATE_REPAIRED",
 	}
 	FileState_value = map[string]int32{
 		"FILE_STATE_RETAINED":  0,
 		"FILE_STATE_DELETABLE": 1,
 		"FILE_STATE_ABSENT":    2,
+		"FILE_STATE_EXPIRED":   3,
+		"FILE_STATE_REPAIRED":  4,
 	}
 )
 
@@ -208,8 +216,11 @@ type Request struct {
 	QueuedBeforeUnixMicro *int64 `protobuf:"varint,7,opt,name=queued_before_unix_micro,json=queuedBeforeUnixMicro,proto3,oneof" json:"queued_before_unix_micro,omitempty"`
 	// For ACTION_FIND: a file whose bundle cannot be read back has FILE_NEED_HOT.
 	VerifiesBundles bool `protobuf:"varint,380,opt,name=verifies_bundles,json=verifiesBundles,proto3" json:"verifies_bundles,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For ACTION_DELETE: only a copy with the origin upload has a grace period. For ACTION_CHECK and the check of the peer
+	// site: a node may answer FILE_STATE_EXPIRED and FILE_STATE_REPAIRED. Release 0.3 ignores it.
+	IgnoresRepairTime bool `protobuf:"varint,8,opt,name=ignores_repair_time,json=ignoresRepairTime,proto3" json:"ignores_repair_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -294,6 +305,13 @@ func (x *Request) GetQueuedBeforeUnixMicro() int64 {
 func (x *Request) GetVerifiesBundles() bool {
 	if x != nil {
 		return x.VerifiesBundles
+	}
+	return false
+}
+
+func (x *Request) GetIgnoresRepairTime() bool {
+	if x != nil {
+		return x.IgnoresRepairTime
 	}
 	return false
 }
@@ -451,7 +469,7 @@ var File_internal_store_gc_gc_proto protoreflect.FileDescriptor
 
 const file_internal_store_gc_gc_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/store/gc/gc.proto\x12\rserafin.gc.v1\"\xe1\x02\n" +
+	"\x1ainternal/store/gc/gc.proto\x12\rserafin.gc.v1\"\x91\x03\n" +
 	"\aRequest\x12-\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x15.serafin.gc.v1.ActionR\x06action\x12\x1b\n" +
 	"\tfile_keys\x18\x02 \x01(\fR\bfileKeys\x12\x19\n" +
@@ -460,7 +478,8 @@ const file_internal_store_gc_gc_proto_rawDesc = "" +
 	"\x11placement_version\x18\x05 \x01(\x04R\x10placementVersion\x12%\n" +
 	"\x0esettled_cursor\x18\x06 \x01(\fR\rsettledCursor\x12<\n" +
 	"\x18queued_before_unix_micro\x18\a \x01(\x03H\x00R\x15queuedBeforeUnixMicro\x88\x01\x01\x12*\n" +
-	"\x10verifies_bundles\x18\xfc\x02 \x01(\bR\x0fverifiesBundlesB\x1b\n" +
+	"\x10verifies_bundles\x18\xfc\x02 \x01(\bR\x0fverifiesBundles\x12.\n" +
+	"\x13ignores_repair_time\x18\b \x01(\bR\x11ignoresRepairTimeB\x1b\n" +
 	"\x19_queued_before_unix_micro\"\x90\x04\n" +
 	"\x05Reply\x120\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x18.serafin.gc.v1.FileStateR\x06states\x120\n" +
@@ -488,11 +507,13 @@ const file_internal_store_gc_gc_proto_rawDesc = "" +
 	"\bFileNeed\x12\x12\n" +
 	"\x0eFILE_NEED_NONE\x10\x00\x12\x14\n" +
 	"\x10FILE_NEED_BUNDLE\x10\x01\x12\x11\n" +
-	"\rFILE_NEED_HOT\x10\x02*U\n" +
+	"\rFILE_NEED_HOT\x10\x02*\x86\x01\n" +
 	"\tFileState\x12\x17\n" +
 	"\x13FILE_STATE_RETAINED\x10\x00\x12\x18\n" +
 	"\x14FILE_STATE_DELETABLE\x10\x01\x12\x15\n" +
-	"\x11FILE_STATE_ABSENT\x10\x02B)Z'serafin.example/store/internal/store/gcb\x06proto3"
+	"\x11FILE_STATE_ABSENT\x10\x02\x12\x16\n" +
+	"\x12FILE_STATE_EXPIRED\x10\x03\x12\x17\n" +
+	"\x13FILE_STATE_REPAIRED\x10\x04B)Z'serafin.example/store/internal/store/gcb\x06proto3"
 
 var (
 	file_internal_store_gc_gc_proto_rawDescOnce sync.Once

@@ -61,6 +61,16 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.IgnoresRepairTime {
+		i--
+		if m.IgnoresRepairTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.QueuedBeforeUnixMicro != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QueuedBeforeUnixMicro))
 		i--
@@ -314,6 +324,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.QueuedBeforeUnixMicro != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.QueuedBeforeUnixMicro))
+	}
+	if m.IgnoresRepairTime {
+		n += 2
 	}
 	if m.VerifiesBundles {
 		n += 3
@@ -571,6 +584,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.QueuedBeforeUnixMicro = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresRepairTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresRepairTime = bool(v != 0)
 		case 380:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VerifiesBundles", wireType)

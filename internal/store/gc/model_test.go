@@ -93,8 +93,12 @@ func (n *modelNode) holdsFile(key ids.FileKey) bool {
 }
 
 func (n *modelNode) putFile(key ids.FileKey, uploadTime time.Time) {
+	n.putCopy(key, uploadTime, pack.OriginUpload)
+}
+
+func (n *modelNode) putCopy(key ids.FileKey, uploadTime time.Time, origin pack.Origin) {
 	results := make(chan error, 1)
-	n.Put(key, key[:], uploadTime, pack.OriginUpload, func(_ bool, err error) { results <- err })
+	n.Put(key, key[:], uploadTime, origin, func(_ bool, err error) { results <- err })
 	require.NoError(n.site.world.t, <-results)
 }
 
@@ -264,11 +268,11 @@ func (s *modelSite) callShards(requests map[ids.Shard]*shard.CleanupRequest) map
 	return replies
 }
 
-func (s *modelSite) checkPeerSite(keys []ids.FileKey) ([]bool, error) {
+func (s *modelSite) checkPeerSite(keys []ids.FileKey, ignoresRepairTime bool) ([]bool, error) {
 	if s.world.isLinkCut {
 		return nil, errors.New("the link is cut")
 	}
-	return findRetained(s.peer, keys)
+	return findRetained(s.peer, keys, ignoresRepairTime)
 }
 
 func (s *modelSite) searchPeerSite(keys []ids.FileKey) (*Reply, error) {
@@ -407,7 +411,7 @@ func (s *modelSite) repairFile(key ids.FileKey) {
 	}
 	for _, id := range s.getList() {
 		if node := s.nodes[id]; !node.isDown && !node.holdsFile(key) {
-			node.putFile(key, node.GetTime())
+			node.putCopy(key, node.GetTime(), pack.OriginConfirmed)
 			node.pinFile(key, s.getCachedEpoch())
 		}
 	}
@@ -426,7 +430,7 @@ func (s *modelSite) replaceDisk(node *modelNode) {
 	node.restartNode()
 	require.NoError(s.world.t, node.AddCandidates(queued.Keys, node.GetTime()))
 	for _, key := range keys {
-		node.putFile(key, node.GetTime())
+		node.putCopy(key, node.GetTime(), pack.OriginConfirmed)
 	}
 }
 

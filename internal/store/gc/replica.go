@@ -17,6 +17,7 @@ type Store interface {
 	AdvanceCandidates(cursor []byte) error
 	AddCandidates(keys []ids.FileKey, queueTime time.Time) error
 	ConfirmFiles(keys []ids.FileKey) error
+	StatHeldCopy(key ids.FileKey) (info pack.Info, isHeld bool, err error)
 	CanDelete(key ids.FileKey, condition pack.DeleteCondition) (bool, error)
 	DeleteFiles(keys []ids.FileKey, condition pack.DeleteCondition) (isDeleted []bool, err error)
 	// EvictFiles is DeleteFiles for files that continue to exist.
@@ -53,7 +54,7 @@ func (r *replica) serveRequest(request *Request) (*Reply, error) {
 	case Action_ACTION_CONFIRM:
 		return &Reply{}, r.store.ConfirmFiles(keys)
 	case Action_ACTION_CHECK, Action_ACTION_DELETE, Action_ACTION_EVICT:
-		condition := pack.DeleteCondition{Epoch: request.Epoch, UploadedBefore: r.getGraceCutoff()}
+		condition := pack.DeleteCondition{Epoch: request.Epoch, UploadedBefore: r.getGraceCutoff(), IgnoresRepairTime: request.IgnoresRepairTime}
 		if request.PlacementVersion != r.getPlacementVersion() {
 			return &Reply{IsPlacementChanged: true}, nil
 		}
@@ -93,16 +94,37 @@ func (r *replica) listCandidates(request *Request) (*Reply, error) {
 func (r *replica) checkFiles(keys []ids.FileKey, condition pack.DeleteCondition) (*Reply, error) {
 	reply := &Reply{States: make([]FileState, len(keys))}
 	for index, key := range keys {
-		switch canDelete, err := r.store.CanDelete(key, condition); {
-		case errors.Is(err, pack.ErrNotFound):
-			reply.States[index] = FileState_FILE_STATE_ABSENT
-		case err != nil:
+		state, err := r.checkFile(key, condition)
+		if err != nil {
 			return nil, err
-		case canDelete:
-			reply.States[index] = FileState_FILE_STATE_DELETABLE
 		}
+		reply.States[index] = state
 	}
 	return reply, nil
+}
+
+func (r *replica) checkFile(key ids.FileKey, condition pack.DeleteCondition) (FileState, error) {
+	switch canDelete, err := r.store.CanDelete(key, condition); {
+	case errors.Is(err, pack.ErrNotFound):
+		return FileState_FILE_STATE_ABSENT, nil
+	case err != nil || !canDelete:
+		return FileState_FILE_STATE_RETAINED, err
+	case !condition.IgnoresRepairTime:
+		return FileState_FILE_STATE_DELETABLE, nil
+	}
+	info, isHeld, err := r.store.StatHeldCopy(key)
+	switch isRecent := !info.UploadTime.Before(condition.UploadedBefore); {
+	case !isHeld:
+		return FileState_FILE_STATE_ABSENT, err
+	case isRecent && info.StoredOrigin == pack.OriginUpload:
+		return FileState_FILE_STATE_RETAINED, nil
+	case isRecent && info.StoredOrigin != pack.OriginDeleted:
+		return FileState_FILE_STATE_REPAIRED, nil
+	case info.Origin.IsConfirmed():
+		return FileState_FILE_STATE_EXPIRED, nil
+	default:
+		return FileState_FILE_STATE_DELETABLE, nil
+	}
 }
 
 func deleteInPages(keys []ids.FileKey, condition pack.DeleteCondition, deletePage func([]ids.FileKey, pack.DeleteCondition) ([]bool, error)) (*Reply, error) {

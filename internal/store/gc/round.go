@@ -30,7 +30,7 @@ type site interface {
 	callNodes(map[ids.NodeID]*Request) map[ids.NodeID]*Reply
 	callShards(map[ids.Shard]*shard.CleanupRequest) map[ids.Shard]*shard.CleanupReply
 	// checkPeerSite returns the result of findRetained at the peer site.
-	checkPeerSite(keys []ids.FileKey) (isRetained []bool, err error)
+	checkPeerSite(keys []ids.FileKey, ignoresRepairTime bool) (isRetained []bool, err error)
 	// searchPeerSite returns the result of searchSite at the peer site.
 	searchPeerSite(keys []ids.FileKey) (*Reply, error)
 }
@@ -140,24 +140,29 @@ func (r *round) deleteCopies(keys []ids.FileKey, action Action, fileCount *int) 
 	if r.site.getPlacement().Version != r.placement.Version {
 		return nil, errPlacementChanged
 	}
+	// An eviction has no deadline, and that of a recently repaired copy would make its node repeat an erasure pass.
+	ignoresRepairTime := action == Action_ACTION_DELETE
 	// A node that has missed a renewal or a pin would delete its copy, and repair would copy it back.
-	files, err := checkCopies(r.site, r.placement, keys, r.epoch)
+	files, err := checkCopies(r.site, r.placement, keys, r.epoch, ignoresRepairTime)
 	if err != nil {
 		return nil, err
 	}
 	// The peer's upload time counts too: an upload during an outage renews only one site's.
-	isRetainedAtPeer, err := r.site.checkPeerSite(keys)
+	isRetainedAtPeer, err := r.site.checkPeerSite(keys, ignoresRepairTime)
 	if err != nil {
 		return nil, err
 	}
 	isListed := func(node ids.NodeID, index int) bool {
 		return slices.Contains(r.placement.Groups[keys[index].GetGroup()].Nodes, node)
 	}
-	targets := map[ids.NodeID][]int{}
+	targets, repairedTargets := map[ids.NodeID][]int{}, map[ids.NodeID][]int{}
 	for index, file := range files {
 		if !file.isRetained() && !isRetainedAtPeer[index] && (file.getSilentCount() == 0 || r.site.hasExtendedRules()) {
 			for _, node := range file.deletableNodes {
 				targets[node] = append(targets[node], index)
+			}
+			for _, node := range file.repairedNodes {
+				repairedTargets[node] = append(repairedTargets[node], index)
 			}
 			// A node outside the list hands off an intact copy, which it cannot do with a damaged one.
 			for _, node := range r.sources.damagedHolders[keys[index]] {
@@ -168,13 +173,22 @@ func (r *round) deleteCopies(keys []ids.FileKey, action Action, fileCount *int) 
 		}
 	}
 	deletedCounts := make([]int, len(keys))
-	err = callForFiles(r.site, keys, targets, func(node ids.NodeID) *Request {
-		return &Request{Action: action, Epoch: r.epoch, StartId: r.sources.startIDs[node], PlacementVersion: r.placement.Version}
-	}, func(node ids.NodeID, index int, state FileState) {
-		if state == FileState_FILE_STATE_ABSENT && isListed(node, index) {
-			deletedCounts[index]++
-		}
-	})
+	sendDeletes := func(targets map[ids.NodeID][]int, isRepaired bool) error {
+		return callForFiles(r.site, keys, targets, func(node ids.NodeID) *Request {
+			return &Request{Action: action, Epoch: r.epoch, StartId: r.sources.startIDs[node], PlacementVersion: r.placement.Version, IgnoresRepairTime: isRepaired}
+		}, func(node ids.NodeID, index int, state FileState) {
+			if state == FileState_FILE_STATE_ABSENT && isListed(node, index) {
+				deletedCounts[index]++
+			}
+		})
+	}
+	// A repaired copy goes first, because only the other copies show that its grace period has ended.
+	if len(repairedTargets) > 0 {
+		err = sendDeletes(repairedTargets, true)
+	}
+	if err == nil {
+		err = sendDeletes(targets, false)
+	}
 	for index, file := range files {
 		if file.absentCount+deletedCounts[index] < file.nodeCount {
 			remaining = append(remaining, keys[index])

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
@@ -100,6 +101,46 @@ func TestRoundPostponesFile(t *testing.T) {
 			w.now += testGracePeriod + stepDuration
 			require.Equal(t, roundTotals{candidateCount: 1, deletedCount: 1}, mustRunRound(t, s))
 			require.Empty(t, s.getHolders(key))
+		})
+	}
+}
+
+func TestRepairedCopyKeepsItsGracePeriodOnlyIfItMayHideAnUpload(t *testing.T) {
+	for name, test := range map[string]struct {
+		// prepare follows the replacement of the disk of node 1. Nodes 1 to 3 are the replicas.
+		prepare   func(s *modelSite, key ids.FileKey)
+		isDeleted bool
+	}{
+		"the other copies have expired": {func(*modelSite, ids.FileKey) {}, true},
+		"two repaired copies":           {func(s *modelSite, _ ids.FileKey) { s.replaceDisk(s.nodes[2]) }, false},
+		"a repaired substitute too":     {func(s *modelSite, _ ids.FileKey) { s.replaceDisk(s.nodes[4]) }, false},
+		"a silent replica":              {func(s *modelSite, _ ids.FileKey) { s.nodes[2].isDown = true }, false},
+		"a silent substitute":           {func(s *modelSite, _ ids.FileKey) { s.nodes[4].isDown = true }, false},
+		"an upload to a substitute":     {func(s *modelSite, key ids.FileKey) { s.nodes[4].putFile(key, s.nodes[4].GetTime()) }, false},
+		"an upload to the new disk":     {func(s *modelSite, key ids.FileKey) { s.nodes[1].putFile(key, s.nodes[1].GetTime()) }, false},
+		"a pin on the new disk":         {func(s *modelSite, key ids.FileKey) { s.nodes[1].pinFile(key, s.epoch+1) }, false},
+		"a restored replica": {func(s *modelSite, key ids.FileKey) {
+			s.nodes[2].fs = vfs.NewMem()
+			s.nodes[2].restartNode()
+			s.nodes[2].putFile(key, time.Unix(1, 0)) // The restore watermark is a time of the store's clock, not of the model's.
+			s.nodes[2].restartNode()
+			require.NoError(s.world.t, s.nodes[2].MarkRestored())
+		}, false},
+		"an empty replica": {func(s *modelSite, _ ids.FileKey) {
+			s.nodes[2].fs = vfs.NewMem()
+			s.nodes[2].restartNode()
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, s := newWorldWithFiles(t, 1)
+			key := w.keys[0]
+			s.replaceDisk(s.nodes[1])
+			test.prepare(s, key)
+			holders := s.getHolders(key)
+			if mustRunRound(t, s); test.isDeleted {
+				holders = nil
+			}
+			require.Len(t, s.getHolders(key), len(holders))
 		})
 	}
 }

@@ -158,7 +158,7 @@ func (s *Service) serveSiteCheck(request *Request) (*Reply, error) {
 	if err = errors.Join(err, s.options.CheckQuarantinesEmpty(s.ctx)); err != nil {
 		return nil, err
 	}
-	results, err := findRetained(s, keys)
+	results, err := findRetained(s, keys, request.IgnoresRepairTime)
 	reply := &Reply{States: make([]FileState, len(keys))}
 	for index, isRetained := range results {
 		if !isRetained {
@@ -276,12 +276,12 @@ func (s *Service) searchPeerSite(keys []ids.FileKey) (*Reply, error) {
 	return s.callPeerSite(&Request{Action: Action_ACTION_FIND, FileKeys: ids.JoinFileKeys(keys)})
 }
 
-func (s *Service) checkPeerSite(keys []ids.FileKey) (isRetained []bool, err error) {
+func (s *Service) checkPeerSite(keys []ids.FileKey, ignoresRepairTime bool) (isRetained []bool, err error) {
 	// This is the last call before a delete.
 	if err := s.options.CheckQuarantinesEmpty(s.ctx); err != nil {
 		return nil, err
 	}
-	reply, err := s.callPeerSite(&Request{FileKeys: ids.JoinFileKeys(keys)})
+	reply, err := s.callPeerSite(&Request{FileKeys: ids.JoinFileKeys(keys), IgnoresRepairTime: ignoresRepairTime})
 	if err != nil {
 		return nil, err
 	}
