@@ -16,3 +16,16 @@ and the next cleanup round deleted the file while the home waited for it. The sh
 **Cost.** A write that fails for a lost file searches once more for the files that it names.
 
 **What remains.** By the code, a bulk send can get that 503 if a whole round falls between its pin and its first row. Its repeat gets 422. A delay of 300 ms inside the site did not reproduce that.
+
+## A slow renewal failed a fetch (PW2)
+
+**Symptom.** `TestOlderFlightIsNoProofOfAbsence` failed after 10 s, instead of 0.5 s, with "too few nodes answer for file".
+
+**Cause.** In a fetch, only the confirmation that [PB6's fix](fetch-revives-purged-file.md) added gives that message. Its renewal waits for a sync, but has the 2 s of a lookup, and it also served as the pin.
+So a slow disk failed a fetch whose file was already durable.
+
+**Fix.** A file whose renewal fails is pinned without one, which needs no sync. Cleanup confirms its copies if the renewal never applies.
+
+**Test.** `TestFetchSucceedsIfItsRenewalOutlastsTheQueryTimeout`.
+
+**Cost.** One more query after a failed renewal.

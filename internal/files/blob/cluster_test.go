@@ -95,6 +95,8 @@ type testCluster struct {
 	openErrors sync.Map
 	// streamedReadDelay is the time.Duration that each read of a streamed pack takes.
 	streamedReadDelay atomic.Int64
+	// syncDelay is the time.Duration that each SyncData of a created file takes.
+	syncDelay atomic.Int64
 	// readAgreedTime is the option of the nodes that start from now on.
 	readAgreedTime func() (time.Time, bool)
 	// misplacedGroups maps a node to its last argument of Options.RecordMisplacedGroups.

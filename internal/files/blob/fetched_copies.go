@@ -70,13 +70,18 @@ func (p *PeerReplicator) confirmFetchedFiles(ctx context.Context, keys []ids.Fil
 		}
 	}
 	provenKeys := slices.DeleteFunc(slices.Clone(keys), func(key ids.FileKey) bool { return slices.Contains(unprovenKeys, key) })
-	for _, options := range []queryOptions{{keys: provenKeys, renewsUpload: true, extraAskCount: replicaCount - writeQuorum}, {keys: unprovenKeys}} {
-		options.mode, options.trustsIndex = modePin, true
-		locations, err := p.quorum.runQuery(ctx, options)
-		for index, key := range options.keys {
-			if err != nil || !locations[index].isDurable() {
-				unpinnedKeys = append(unpinnedKeys, key)
-			}
+	// A renewal waits for a sync. If it fails, the stored copies are still durable, and only need the pin.
+	unrenewedKeys := p.pinFetchedFiles(ctx, queryOptions{keys: provenKeys, renewsUpload: true, extraAskCount: replicaCount - writeQuorum})
+	return p.pinFetchedFiles(ctx, queryOptions{keys: slices.Concat(unprovenKeys, unrenewedKeys)})
+}
+
+// pinFetchedFiles returns those of options.keys that no write quorum has pinned.
+func (p *PeerReplicator) pinFetchedFiles(ctx context.Context, options queryOptions) (unpinnedKeys []ids.FileKey) {
+	options.mode, options.trustsIndex = modePin, true
+	locations, err := p.quorum.runQuery(ctx, options)
+	for index, key := range options.keys {
+		if err != nil || !locations[index].isDurable() {
+			unpinnedKeys = append(unpinnedKeys, key)
 		}
 	}
 	return unpinnedKeys

@@ -20,7 +20,6 @@ import (
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/files/pack"
 	"serafin.example/store/internal/net/transport"
-	"serafin.example/store/test/knownbug"
 )
 
 func TestEnsureWakesOnArrival(t *testing.T) {
@@ -150,7 +149,6 @@ func TestConcurrentFetchesShareOneFlight(t *testing.T) {
 
 // TestOlderFlightIsNoProofOfAbsence lets a request join a flight that looked before the file's upload.
 func TestOlderFlightIsNoProofOfAbsence(t *testing.T) {
-	knownbug.AllowFailure(t, "PW2", "too few nodes answer for file")
 	t.Parallel()
 	c := newTestCluster(t, 3)
 	node, file := c.getNode(ids.SiteB, 1), c.newFile(smallSize)
