@@ -57,3 +57,29 @@ func TestReplacedFilesStayReplacedAfterTakeoverRebuildAndRestore(t *testing.T) {
 		signNextVersion(restored.NewSiteClient("b"))
 	}, func(options *testcluster.Options) { options.NodesPerSite = 4 })
 }
+
+func TestOneOfTwoSignersOfShownCopiesWins(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		ctx, parties, apis := t.Context(), workload.NewParties(2), []*client.Client{s.NewSiteClient("a"), s.NewSiteClient("b")}
+		created, err := apis[0].CreateEnvelope(ctx, client.CreateRequest{Parties: parties, Documents: []client.File{client.NewFile("lease.pdf", newRandomContent(100))}})
+		require.NoError(t, err)
+		applyAction := func(index int, stepType client.StepType, name string, replaced client.Hash) (client.Hash, error) {
+			file := client.NewFile(name, newRandomContent(100))
+			file.Replaces = replaced
+			_, err := apis[index].ApplyAction(ctx, created.EnvelopeID, client.ActionRequest{Type: stepType, PartyID: parties[index].ID, Files: []client.File{file}})
+			return file.SHA256, err
+		}
+		attachShownCopy := func(index int) client.Hash {
+			hash, err := applyAction(index, client.StepView, "shown-"+parties[index].ID+".pdf", client.Hash{})
+			require.NoError(t, err)
+			return hash
+		}
+		shownCopies := []client.Hash{attachShownCopy(0), attachShownCopy(1)}
+		signed, err := applyAction(0, client.StepSign, "lease.pdf", shownCopies[0])
+		require.NoError(t, err)
+		_, err = applyAction(1, client.StepSign, "lease.pdf", shownCopies[1])
+		require.ErrorContains(t, err, "with sha256 "+signed.String(), "the last lease.pdf lacks the first signature")
+		_, err = applyAction(1, client.StepSign, "lease.pdf", attachShownCopy(1))
+		require.NoError(t, err)
+	}, withOneShard)
+}

@@ -31,7 +31,7 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, requestsByVersion
 	versions.replacedBy, versions.replacedUnderName = map[ids.Hash]replacement{}, map[ids.Hash]map[string]replacement{}
 	versions.contentsByName, versions.isNameGuarded = map[string][]ids.Hash{}, map[string]bool{}
 	versions.documentNames, versions.isInitialName, versions.isShownCopy = map[ids.Hash][]string{}, map[string]bool{}, map[ids.Hash]bool{}
-	versions.hasOnlyLaterNames = map[ids.Hash]bool{}
+	versions.hasOnlyLaterNames, versions.firstStepVersions, versions.newestByName = map[ids.Hash]bool{}, map[ids.Hash]uint32{}, map[string]replacement{}
 	// The result must not depend on which of the requests the caller has stripped.
 	for stepVersion, request := range requestsByVersion {
 		versions.applyFiles(request.StripText(), stepVersion)
@@ -47,6 +47,8 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, requestsByVersion
 			return problem.Errorf(problem.VersionConflict, "files[%d].replaces is %x, which is not a file of the envelope", index, file.Replaces)
 		case replaced.successor != nil:
 			return problem.Errorf(problem.VersionConflict, "files[%d].replaces is %x, which %s", index, file.Replaces, replaced)
+		case versions.namesCopy(file) && versions.newestByName[file.Name].stepVersion > versions.firstStepVersions[toHash(file.Replaces)]:
+			return problem.Errorf(problem.VersionConflict, "files[%d].replaces is %x, a copy of a version that %s", index, file.Replaces, versions.newestByName[file.Name])
 		}
 	}
 	if !versions.tracksReattachedFiles {
@@ -83,6 +85,10 @@ type fileVersions struct {
 	isShownCopy map[ids.Hash]bool
 	// hasOnlyLaterNames is true for content that has had no initial name, and no part in a precondition that changes a version.
 	hasOnlyLaterNames map[ids.Hash]bool
+	// firstStepVersions has the step that first attached each content. A copy lacks the signatures of all later steps.
+	firstStepVersions map[ids.Hash]uint32
+	// newestByName has the file that last became current under each name.
+	newestByName map[string]replacement
 	// isNameGuarded is true once a file of that name has replaced another by its precondition.
 	isNameGuarded map[string]bool
 }
@@ -92,6 +98,11 @@ type fileVersions struct {
 // unless isNewDocument.
 func (v fileVersions) applyFiles(request *Request, stepVersion uint32) {
 	var added, reattached []*File
+	for _, file := range request.Files {
+		if file.changesVersion() && v.namesCopy(file) {
+			v.replaceEarlierFiles(replacement{stepVersion, file})
+		}
+	}
 	for _, file := range request.Files {
 		if file.changesVersion() {
 			v.isShownCopy[toHash(file.Replaces)], v.hasOnlyLaterNames[toHash(file.Replaces)] = false, false
@@ -107,14 +118,7 @@ func (v fileVersions) applyFiles(request *Request, stepVersion uint32) {
 			reattached = append(reattached, file)
 			continue
 		case file.Name != "":
-			for _, earlier := range v.contentsByName[file.Name] {
-				v.documentNames[earlier] = slices.DeleteFunc(v.documentNames[earlier], func(name string) bool { return name == file.Name })
-				if v.tracksReattachedFiles && len(v.documentNames[earlier]) > 0 {
-					v.markReplacedUnderName(earlier, replacement{stepVersion, file})
-				} else {
-					v.markReplaced(earlier, replacement{stepVersion, file})
-				}
-			}
+			v.replaceEarlierFiles(replacement{stepVersion, file})
 			if !v.tracksReattachedFiles {
 				delete(v.contentsByName, file.Name)
 			}
@@ -127,6 +131,7 @@ func (v fileVersions) applyFiles(request *Request, stepVersion uint32) {
 	for _, file := range added {
 		hash := toHash(file.Sha256)
 		v.replacedBy[hash], v.contentsByName[file.Name] = replacement{}, append(v.contentsByName[file.Name], hash)
+		v.firstStepVersions[hash], v.newestByName[file.Name] = cmp.Or(v.firstStepVersions[hash], stepVersion), replacement{stepVersion, file}
 		delete(v.replacedUnderName, hash)
 		delete(v.documentNames, hash)
 		if stepVersion == 1 {
@@ -143,6 +148,25 @@ func (v fileVersions) applyFiles(request *Request, stepVersion uint32) {
 			}
 		}
 	}
+}
+
+// replaceEarlierFiles replaces the contents that have had the name of the successor.
+func (v fileVersions) replaceEarlierFiles(by replacement) {
+	for _, earlier := range v.contentsByName[by.successor.Name] {
+		v.documentNames[earlier] = slices.DeleteFunc(v.documentNames[earlier], func(name string) bool { return name == by.successor.Name })
+		if v.tracksReattachedFiles && len(v.documentNames[earlier]) > 0 {
+			v.markReplacedUnderName(earlier, by)
+		} else {
+			v.markReplaced(earlier, by)
+		}
+	}
+}
+
+// namesCopy reports whether the precondition of file names a shown copy that has not had the name of file. The copy then
+// stands for the version that this name had when the copy was first attached. It is false below cluster version 6.
+func (v fileVersions) namesCopy(file *File) bool {
+	hash := toHash(file.Replaces)
+	return v.isShownCopy[hash] && file.Name != "" && !slices.Contains(v.contentsByName[file.Name], hash)
 }
 
 // isNewDocument reports whether the known content of file counts as new. That of a shown copy does when it is attached as a

@@ -119,3 +119,46 @@ func TestReplacedVersionOfALaterDocumentStaysReplacedUnderAnInitialName(t *testi
 	}
 	require.NotContains(t, listCurrentFiles(t, e, clusterversion.CorrectedRules), byte(3))
 }
+
+func TestShownCopyIsStaleOnceItsDocumentHasChanged(t *testing.T) {
+	for name, test := range map[string]struct{ first, second *File }{
+		"both replace their copies":    {newFileVersion("lease", 5, 3), newFileVersion("lease", 9, 4)},
+		"first replaces the original":  {newFileVersion("lease", 5, 1), newFileVersion("lease", 9, 4)},
+		"first has no replaces":        {newFileVersion("lease", 5, 0), newFileVersion("lease", 9, 4)},
+		"second replaces the original": {newFileVersion("lease", 5, 3), newFileVersion("lease", 9, 1)},
+		"second attaches its copy":     {newFileVersion("lease", 5, 3), newFileVersion("lease", 4, 4)},
+		"name that the create lacks":   {newFileVersion("signed", 5, 3), newFileVersion("signed", 9, 4)},
+		"second renames the original":  {newFileVersion("lease", 5, 3), newFileVersion("signed", 9, 1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := newLeaseEnvelope(t, []*File{newFileVersion("shown-p1", 3, 0)}, []*File{newFileVersion("shown-p2", 4, 0)})
+			checkSignature := func(file *File, version clusterversion.Version) *problem.Error {
+				return e.CheckReplacedFiles(&Request{Type: typeSign, PartyId: "p2", Files: []*File{file}}, NewLimits(version), e.iterateFiles)
+			}
+			require.Nil(t, checkSignature(test.first, clusterversion.CorrectedRules))
+			for _, step := range []*Request{
+				{Type: typeSign, PartyId: "p1", Files: []*File{test.first}},
+				{Type: typeView, PartyId: "p2", Files: []*File{newFileVersion("shown-p2", 4, 0), newFileVersion("shown-later", 6, 0)}},
+			} {
+				e.steps = append(e.steps, &Step{Version: uint32(len(e.steps) + 1), Request: step})
+			}
+			require.ErrorContains(t, checkSignature(test.second, clusterversion.CorrectedRules), "with sha256 0505")
+			require.Nil(t, checkSignature(test.second, clusterversion.ExtendedRules), "the result of version 5 must not change")
+			for _, file := range []*File{newFileVersion(test.first.Name, 9, 5), newFileVersion(test.first.Name, 9, 6), newFileVersion("annex", 9, 4), newFileVersion("annex", 9, 2)} {
+				require.Nil(t, checkSignature(file, clusterversion.CorrectedRules), "file %v", file)
+			}
+		})
+	}
+}
+
+func TestDocumentsThatShareANameAreReplacedSeparately(t *testing.T) {
+	for name, steps := range map[string][][]*File{
+		"renamed documents": {{newFileVersion("signed", 3, 1)}, {newFileVersion("signed", 4, 2)}},
+		"unnamed copies":    {{newFileVersion("shown-1", 3, 0), newFileVersion("shown-2", 4, 0)}, {newFileVersion("", 5, 3)}, {newFileVersion("", 6, 4)}},
+		"copies of a name":  {{newFileVersion("shown", 3, 0), newFileVersion("shown", 4, 0)}, {newFileVersion("shown", 5, 3)}, {newFileVersion("shown", 6, 4)}},
+	} {
+		e := newLeaseEnvelope(t, steps[:len(steps)-1]...)
+		request := &Request{Type: typeSign, PartyId: "p1", Files: steps[len(steps)-1]}
+		require.Nil(t, e.CheckReplacedFiles(request, NewLimits(clusterversion.CorrectedRules), e.iterateFiles), name)
+	}
+}

@@ -1,0 +1,22 @@
+# QH2: parallel signers who each replaced their own shown copy both succeeded
+
+**Found by** a model, by reading the fixes of [shown copies](shown-copy-blocks-signed-version.md). Another model reproduced it in virtual time. The rules of release 0.3 have it too.
+
+**Symptom.** Two views attached `shown-p1.pdf` and `shown-p2.pdf`. Each party signed its copy as `lease.pdf`, and named the copy in `replaces`. Both got 200, and the last `lease.pdf` lacked the first signature.
+The same happened if only one of them named a copy, and the other the original.
+
+**Cause.** A precondition replaced and checked only the content that it named. Nothing tied a shown copy to the document.
+
+**Fix,** from cluster version 6. If `replaces` names a shown copy that has not had the file's name, the copy stands for the version that this name had when the copy was first attached.
+The step gets 409 if the name has had a new file since, and otherwise also replaces the earlier files of the name.
+
+**Tests.** `TestOneOfTwoSignersOfShownCopiesWins` and `TestShownCopyIsStaleOnceItsDocumentHasChanged` fail without the fix. `TestDocumentsThatShareANameAreReplacedSeparately` guards its limits.
+The history checker lacks the rule, because its workload never names a shown copy.
+
+**Cost.** Parties who sign separate copies on purpose need separate names for the results.
+
+**Limits.** The store does not see from which version a copy was made. If a signature comes between the download and the view, only a check of that version in the view detects it.
+Signers who give their results different names make different documents.
+
+**Rejected on paper.** Refusing every shown copy once the document has a signed version: a program whose parties view and sign in turn would get 409 for good.
+The same rule for every file that is renamed: two documents whose signed versions share a name would block each other.
