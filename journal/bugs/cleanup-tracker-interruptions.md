@@ -1,14 +1,17 @@
-# PM3, PM4: a suspension or restarts during the wait for cleanup (PM4 is open)
+# PM3, PM4: a suspension or restarts during the wait for cleanup
 
 **Found by** an independent tester of files, cleanup and erasure, a model, by reading.
 
 **Symptom.** After the suspension of a machine, its node could count a purge as erased while its disk had the file (PM3; shown only on the rule).
-A node that restarts more often than the grace period plus four cleanup rounds keeps a purge pending, although no disk has it (PM4; shown in virtual time).
+A node that restarted more often than the grace period plus four cleanup rounds kept a purge pending, although no disk had it (PM4; shown in virtual time).
 
-**Cause.** A pass exempts uploads that are recent by the store's clock, which stops in a suspension, but the wait for the grace period ran by the agreed time (PM3). That wait is only in memory, and begins again at each start (PM4).
+**Cause.** A pass exempts uploads that are recent by the store's clock, which stops in a suspension, but the wait for the grace period ran by the agreed time (PM3). That wait was only in memory, and began again at each start (PM4).
 
 **Fix** of PM3. The wait runs by the store's clock. A suspension now delays the report by its duration.
 
-**Open.** PM4 errs on the safe side: the passes run, and the status is right again once the node has stayed up for that time. No fix was tried. A stored wait would have to stay valid across a restored disk and a rebuild of the store's clock.
+**Fix** of PM4. The node stores the start and the end of the wait with its watermark. After a restart it awaits that time of the store's clock, two further rounds and a settled site.
+A crash, a restored disk or a rebuilt index sets that clock back, which only lengthens the wait. A restore of `files/` alone discards the wait with the watermark.
 
-**Tests.** `TestSuspensionDoesNotEndTheGracePeriodOfTheCleanupTracker`. `TestFrequentRestartsDoNotHoldBackTheErasureReport` is expected to fail.
+**Cost.** One more small write per grace period. A node must still stay up for two rounds and a pass, and after a crash its clock resumes at its last write of a file.
+
+**Tests.** `TestSuspensionDoesNotEndTheGracePeriodOfTheCleanupTracker`, `TestFrequentRestartsDoNotHoldBackTheErasureReport`, `TestResumedTrackerAwaitsTheStoreClockAndFurtherRounds`.

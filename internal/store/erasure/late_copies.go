@@ -128,6 +128,7 @@ func (s *Service) applyLateCopiesLocked(p progress) progress {
 // storeProgressLocked needs progressMutex. A withdrawal takes effect even if it cannot be stored.
 func (s *Service) storeProgressLocked(next progress) error {
 	next = s.applyLateCopiesLocked(next)
+	next.GraceWait = s.graceWait
 	err := atomicfile.WriteJSONTo(s.options.FS, s.options.ProgressPath, next, atomicfile.Sync)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -52,6 +52,15 @@ type progress struct {
 	PassTime time.Time `json:"pass_time"`
 	// SearchTime is the start of the search for overdue files on which ErasedBefore rests, by the clock of the pack store.
 	SearchTime time.Time `json:"search_time,omitzero"`
+	// GraceWait is the latest of the cleanupTracker.
+	GraceWait graceWait `json:"grace_wait,omitzero"`
+}
+
+// graceWait means that the files of the purges before StartTime have no grace period once the store's clock has reached EndTime.
+// A crash or a restore that sets that clock back only lengthens the wait.
+type graceWait struct {
+	StartTime time.Time `json:"start_time"`
+	EndTime   time.Time `json:"end_time"`
 }
 
 // inheritWatermark completes what a starting node has read. Without a watermark, a disk that is not new may hold any purge.
@@ -100,6 +109,11 @@ type cleanupTracker struct {
 	graceEndTime time.Time
 	// awaitedRoundCount is 0 during the grace period.
 	awaitedRoundCount uint64
+}
+
+// resumeTracker continues after a restart. wait may be zero.
+func resumeTracker(wait graceWait) cleanupTracker {
+	return cleanupTracker{startTime: wait.StartTime, graceEndTime: wait.EndTime}
 }
 
 // observeRounds calls isSiteSettled only after the second round.

@@ -62,6 +62,20 @@ func TestSuspensionDoesNotEndTheGracePeriodOfTheCleanupTracker(t *testing.T) {
 	require.Equal(t, getDay(0), tracker.cleanedBefore)
 }
 
+func TestResumedTrackerAwaitsTheStoreClockAndFurtherRounds(t *testing.T) {
+	tracker := resumeTracker(graceWait{StartTime: getDay(0), EndTime: getDay(2)})
+	for index, step := range []struct {
+		storeDay   int
+		roundCount uint64
+		isSettled  bool
+	}{{1, 10, true}, {1, 20, true}, {2, 30, true}, {3, 31, true}, {3, 32, false}} {
+		tracker.observeRounds(getDay(50), getDay(step.storeDay), step.roundCount, day, func() bool { return step.isSettled })
+		require.Zero(t, tracker.cleanedBefore, "step %d", index)
+	}
+	tracker.observeRounds(getDay(50), getDay(3), 32, day, func() bool { return true })
+	require.Equal(t, getDay(0), tracker.cleanedBefore)
+}
+
 func TestSiteWatermark(t *testing.T) {
 	withPurge := Status{ErasedBefore: getDay(30), OldestPurgeTime: getDay(15)}
 	for name, test := range map[string]struct {

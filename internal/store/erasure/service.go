@@ -84,8 +84,10 @@ type Status struct {
 type Service struct {
 	options Options
 
-	// progressMutex serializes the writes of progress, and guards latestRepairTime.
+	// progressMutex serializes the writes of progress, and guards latestRepairTime and graceWait.
 	progressMutex syncutil.ChannelMutex
+	// graceWait is part of each write of progress.
+	graceWait graceWait
 	// latestRepairTime is the highest repairTime of an unreferenced or deleted copy.
 	latestRepairTime time.Time
 
@@ -119,6 +121,7 @@ func New(options Options) *Service {
 		s.progress = progress{} // The next pass replaces a missing or damaged file.
 	}
 	stored := s.progress
+	s.graceWait = stored.GraceWait
 	s.progress = stored.inheritWatermark(options.SiteMap.GetMap().GetErasedBefore()).limitSearchTime(options.Packs.GetOpenTime())
 	if stored.IsDiskNew || s.progress.SearchTime.Before(stored.SearchTime) {
 		if err := s.storeProgressLocked(s.progress); err != nil {
@@ -138,14 +141,17 @@ func New(options Options) *Service {
 
 // Run returns when ctx has ended.
 func (s *Service) Run(ctx context.Context) {
+	tracker := resumeTracker(s.graceWait) // Only this goroutine changes it.
 	var passes sync.WaitGroup
 	defer passes.Wait()
 	passes.Go(func() { s.runPasses(ctx) })
-	var tracker cleanupTracker
 	for s.waitForCheck(ctx) {
 		// A watermark by a wrong time would cover later purges.
 		if now, isCertain := s.options.ReadTime(); isCertain {
 			tracker.observeRounds(now, s.options.OverdueFiles.GetStoreTime(), s.options.SiteMap.GetMap().GetCleanupRoundCount(), s.options.GracePeriod, func() bool { return s.options.IsSiteSettled(ctx) })
+		}
+		if !tracker.graceEndTime.IsZero() {
+			s.storeGraceWait(graceWait{tracker.startTime, tracker.graceEndTime})
 		}
 		s.mutex.Lock()
 		s.cleanedBefore = tracker.cleanedBefore
@@ -153,6 +159,18 @@ func (s *Service) Run(ctx context.Context) {
 		if s.options.SiteMap.IsLeader() {
 			s.updateSiteWatermark(ctx)
 		}
+	}
+}
+
+func (s *Service) storeGraceWait(wait graceWait) {
+	s.progressMutex.Lock()
+	defer s.progressMutex.Unlock()
+	if wait == s.graceWait {
+		return
+	}
+	s.graceWait = wait
+	if err := s.storeProgressLocked(s.getProgress()); err != nil {
+		slog.Warn("a restart would repeat the erasure's wait for the grace period", "error", err)
 	}
 }
 
