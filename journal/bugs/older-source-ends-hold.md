@@ -1,12 +1,21 @@
-# PL2: in the model, the merge of an older replica ends the hold while the newer one is down (open)
+# PL2: a private envelope was restored from an older replica while a former voter had later steps
 
-**Found by** the recovery model, in walks with two faults that start after a private create. It was not reproduced in virtual time or on processes, so the model may be at fault.
+**Found by** the recovery model, in walks with two faults that start after a private create. A developer, a model, reproduced it in virtual time. It was not run on processes.
 
-**How it showed.** Site b creates an envelope in isolation, quarantines a damaged replica, and acknowledges a further step. It then loses two disks and quarantines the third, whose node stops.
-The group is seeded and merges the damaged replica. With partial trust it ends its hold, and reads the envelope without the step, which violates invariant 2.
+**How it showed.** An isolated site creates envelopes on a1, a2 and a4. a4 stops, and a1 and a2 acknowledge a step of each. The machine of a1 is replaced, and a2 stops.
+`site recover` without a flag seeds the shard again, and reports that it waits for the voters. When a4 returns, both sites answer 200 with version 1, until a2 returns too.
 
-**Cause.** Not confirmed. The hold waits only for down nodes in `Recovery.SourceNodes`, and this node stopped before the seeding. `State.IsInDoubt` covers a restored birth only during a hold.
+**Cause.** The wait for former voters covers only unknown envelopes. The merge made the envelope known, and the hold ended with the last source on a running node.
+If a running node shows the detachment, the site map refuses the seeding, so the older replica had to be down at that time.
 
-**Test.** `TestMergeOfAnOlderSourceKeepsTheHoldForADownNode` replays the trace, and is expected to fail.
+**Fix.** While the former voters need a confirmation, the origin's leader refuses the merge of an unknown envelope that was born in a detachment (`State.MayFormerVoterExtend`).
+The envelope stays unknown, so both sites answer 503. No other envelope has private steps, and no replicated rule changes. The status names the voters ahead of the merge, because that may wait for them.
 
-**Left to try.** Reproduce it in virtual time. Keep restored births of this origin in doubt while the shard awaits its former voters.
+**Tests.** `TestOlderReplicaRestoresNoPrivateEnvelopeWhileAFormerVoterIsAwaited` ends the wait with the voter's return and with a confirmed loss. The model has `TestOlderSourceIsMergedOnlyAfterAFormerVoterHasReturned`
+and the mutation `merge-ignores-former-voter`, and its scenario `copied before a cut` has two faults again.
+
+**Cost.** Such a replica stays in its node's quarantine, with the only copy of those envelopes, until the voters return or the operator confirms. That also holds if it is the newest.
+If it was in the quarantine at the seeding, the shard's hold lasts as long.
+
+**Rejected on paper.** Restoring the envelope and keeping it in doubt at its origin: the other site would serve it as its home or after a takeover, and envelopes from earlier merges would be refused too.
+Holding the shard for every former voter that is down: that misses a lost disk, and stops the known envelopes.

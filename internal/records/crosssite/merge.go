@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/failover"
 )
 
 // RestoredBirthPosition is the birth of an envelope that is restored from another copy. Every nonzero watermark
@@ -94,6 +95,12 @@ func (s *State) MayAwaitPeerBacklog() bool {
 func (s *State) MayAwaitNewerDisk(birth Birth) bool {
 	r := s.Recovery
 	return r.GetTrust() == Trust_TRUST_PARTIAL && birth.Origin == s.getSelf() && r.PrivatePosition < birth.Position && birth.Position <= r.RestartPosition
+}
+
+// MayFormerVoterExtend reports whether a former voter may have private steps of the unknown envelope that starts with
+// create. required is what the former voters need. No merge restores such an envelope, since both sites would serve it.
+func (s *State) MayFormerVoterExtend(create StepLocation, required failover.OperatorConfirmation) bool {
+	return s.Recovery.GetTrust() == Trust_TRUST_PARTIAL && required != failover.ConfirmsNothing && create.Site == s.getSelf() && create.IsBacklog && !create.IsRestored
 }
 
 // AreOfSameGroup reports whether no re-seeding lies between two positions of one site's log.

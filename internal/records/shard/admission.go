@@ -134,13 +134,14 @@ func (c *confirmer) describeOwnDoubt() string {
 		return "may have restarted on old disks that lack single_site steps, and waits for the newest disks, the witness or " + confirmDisks
 	case recovery.GetOwnHold() != crosssite.Hold_HOLD_NONE && len(c.rounds.downSources.nodes) > 0:
 		return fmt.Sprintf("waits for the quarantined replicas on the nodes %v, which are down, or for %s", c.rounds.downSources.nodes, confirmLoss)
+	case recovery.GetTrust() == crosssite.Trust_TRUST_PARTIAL && findings.RequiredConfirmation != failover.ConfirmsNothing:
+		// A merge may wait for these nodes too.
+		return fmt.Sprintf("may lack envelopes that were created in isolation, and waits for the newest disks of the nodes %v or %s",
+			c.rounds.awaitedNodes, findings.RequiredConfirmation.FormatCommand(site))
 	case recovery.GetOwnHold() != crosssite.Hold_HOLD_NONE:
 		return "waits for the merge of this site's quarantined replicas"
 	case recovery.GetPeerHold() != crosssite.Hold_HOLD_NONE:
 		return fmt.Sprintf("waits for the merge of the quarantined replicas of site %s", peerSite)
-	case recovery.GetTrust() == crosssite.Trust_TRUST_PARTIAL && findings.RequiredConfirmation != failover.ConfirmsNothing:
-		return fmt.Sprintf("may lack envelopes that were created in isolation, and waits for the newest disks of the nodes %v or %s",
-			c.rounds.awaitedNodes, findings.RequiredConfirmation.FormatCommand(site))
 	case recovery.GetTrust() == crosssite.Trust_TRUST_PARTIAL && protocol.NeedsStartDisks():
 		return "may lack steps that were accepted in isolation, and waits for the newest disks or " + confirmDisks
 	case recovery.GetTrust() == crosssite.Trust_TRUST_PARTIAL:

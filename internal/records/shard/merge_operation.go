@@ -91,6 +91,9 @@ func (e mergeOperation) evaluateAtHome(target *history) {
 	evaluator, o, m := e.evaluator, e.operation, e.evaluator.machine
 	o.isMergeLookup = false
 	switch {
+	case e.awaitsFormerVoter(target):
+		evaluator.operations.failOperation(o, problem.Unavailablef(problem.ReasonStarting,
+			"shard %d at site %s waits for former voters that may have later steps of envelope %s", m.options.Shard, m.options.Site, o.key.GetID()))
 	case evaluator.protocol.GetHome(target.getMergeBirth()) != m.options.Site:
 		o.Operation = o.NewAttempt(false) // The caller may still read the original.
 		o.MergeRequest = cloneMessage(o.MergeRequest)
@@ -108,6 +111,13 @@ func (e mergeOperation) evaluateAtHome(target *history) {
 		// The caller compares again, which also waits for finality.
 		e.proposeRequest(func() { e.answerNow(&MergeResult{}) })
 	}
+}
+
+// awaitsFormerVoter applies crosssite.State.MayFormerVoterExtend to a request that would restore target.
+func (e mergeOperation) awaitsFormerVoter(target *history) bool {
+	request := e.operation.MergeRequest
+	return request.Action == MergeAction_MERGE_ACTION_EXTEND && !target.exists() && len(request.Steps) > 0 &&
+		e.evaluator.protocol.MayFormerVoterExtend(mustDecode[StoredStep](request.Steps[0]).getLocation(), e.evaluator.peer.confirmer.getRequiredConfirmation())
 }
 
 func (e mergeOperation) evaluateResolution(target *history) {

@@ -16,18 +16,21 @@ func TestCreateWhoseWithdrawalWasDestroyedIsNotRestored(t *testing.T) {
 	require.False(t, w.sites[ids.SiteA].getStoredSteps().hasAll(createOfSiteB), "the key has a second envelope")
 }
 
-func TestMergeOfAnOlderSourceKeepsTheHoldForADownNode(t *testing.T) {
-	knownbug.ExpectFailure(t, "PL2", "b reads steps 1 of envelope 0")
+func TestOlderSourceIsMergedOnlyAfterAFormerVoterHasReturned(t *testing.T) {
 	w := model{budget: newBudget(2, 0)}.NewInitialState()
 	for _, next := range []action{
 		{actionDetach, ids.SiteB, 0}, {actionCreate, ids.SiteB, 0}, {actionInjectFault, ids.SiteB, uint8(faultOneDiskDamaged)}, {actionStep, ids.SiteB, 0},
 		{actionInjectFault, ids.SiteB, uint8(faultTwoDisksEmpty)}, {actionStopSourceNode, ids.SiteB, 0}, {actionSeed, ids.SiteB, 0}, {actionDetach, ids.SiteB, 0},
-		{actionGetGrant, ids.SiteB, 0}, {actionMergeHere, ids.SiteB, 0}, {actionReleaseSource, ids.SiteB, 0}, {actionCompare, ids.SiteB, isWitnessSilent | areCountersUnknown | isStopUnobserved},
+		{actionGetGrant, ids.SiteB, 0},
 	} {
 		require.Contains(t, w.listActions(nil), next)
 		w.applyAction(next)
-		require.NoError(t, w.violation)
 	}
+	require.NotContains(t, w.listActions(nil), action{actionMergeHere, ids.SiteB, 0})
+	require.NotContains(t, w.listActions(nil), action{actionReleaseSource, ids.SiteB, 0})
+	w.healShard()
+	require.NoError(t, w.violation)
+	require.Len(t, w.sites[ids.SiteB].envelopes[0].chain, 2)
 }
 
 // forgottenConfirmation ends once site a has shown a step of site b, forgotten it in a restore, and been confirmed.

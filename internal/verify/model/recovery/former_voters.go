@@ -66,6 +66,12 @@ func (w *world) findRequiredConfirmation(s *site) failover.OperatorConfirmation 
 	return failover.DecideRequiredConfirmation(proofs, modelQuorumSize)
 }
 
+// awaitsFormerVoter reports whether s refuses to restore envelope index from the first source of owner.
+func (w *world) awaitsFormerVoter(s, owner *site, index int) bool {
+	create := owner.sources[0].envelopes[index].chain[0].location
+	return len(s.envelopes[index].chain) == 0 && s.protocol.MayFormerVoterExtend(create, w.findRequiredConfirmation(s)) && w.mutation != mergeIgnoresFormerVoter
+}
+
 // acceptUnobservedRestore follows a round in which the counters have cleared old disks. Without a missing voter, no trace is left.
 func (w *world) acceptUnobservedRestore(s *site) {
 	if s.formerVoters.isRestoreUnobserved = !s.formerVoters.isRecorded; s.missingDisk == nil {

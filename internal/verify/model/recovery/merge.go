@@ -190,6 +190,9 @@ func (w *world) canMerge(owner, home *site, index int) bool {
 	if extension != nil && home.protocol.MayAwaitNewerDisk(w.getBirth(home, index)) && w.mutation != mergeIgnoresMissingVoter {
 		return false
 	}
+	if extension != nil && (w.awaitsFormerVoter(owner, owner, index) || w.awaitsFormerVoter(home, owner, index)) {
+		return false
+	}
 	isHome := owner.protocol.GetHome(w.getMergeBirth(owner, index)) == home.id && home.protocol.CanAppendStep(birth)
 	return (extension != nil || branchSteps != 0) && (!mayArrive && isHome || w.mutation == mergeAwayFromHome)
 }

@@ -109,6 +109,7 @@ const (
 	lostDiskIsForgotten      mutation = "lost-disk-is-forgotten"
 	outdatedDiskIsUnrefuted  mutation = "outdated-disk-is-unrefuted"
 	uncomparedDiskIsTrusted  mutation = "uncompared-disk-is-trusted"
+	mergeIgnoresFormerVoter  mutation = "merge-ignores-former-voter"
 	requestIsConfirmation    mutation = "request-is-confirmation"
 
 	partialChainIsServed mutation = "partial-chain-is-served"

@@ -59,7 +59,7 @@ var copiedBeforeTakeoverArrives = model{budget: newBudget(2, 0), restoresWholeMa
 }}
 
 // copiedBeforeCut starts after site b has created a private envelope that its backup lacks.
-var copiedBeforeCut = model{budget: newBudget(1, 0), prefix: []action{{actionBackUp, ids.SiteB, 0}, {actionDetach, ids.SiteB, 0}, {actionCreate, ids.SiteB, 0}}}
+var copiedBeforeCut = model{budget: newBudget(2, 0), prefix: []action{{actionBackUp, ids.SiteB, 0}, {actionDetach, ids.SiteB, 0}, {actionCreate, ids.SiteB, 0}}}
 
 var scenarios = []struct {
 	name      string
@@ -76,7 +76,7 @@ var scenarios = []struct {
 	{"abandoned creates", model{budget: newBudget(2, 0), abandonsCreates: true}, []mutation{keptCreateIsReleased, mirroredCreateIsReleased, doubtfulTakeoverReleasesCreate}},
 	{"whole machines", model{budget: newBudget(2, 0), restoresWholeMachines: true}, []mutation{peerDoubtIsIgnored, doubtIgnoresTakeover, doubtIgnoresTransfer}},
 	{"forgotten confirmation", model{budget: newBudget(3, 0), restoresWholeMachines: true, prefix: forgottenConfirmation}, []mutation{rebootedSiteTakesOver}},
-	{"copied before a cut", copiedBeforeCut, []mutation{uncomparedDiskIsTrusted}},
+	{"copied before a cut", copiedBeforeCut, []mutation{uncomparedDiskIsTrusted, mergeIgnoresFormerVoter}},
 	{"copied in a cut", copiedInCut, []mutation{doubtIgnoresCut}},
 	{"copied with a peer grant", copiedWithPeerGrant, []mutation{doubtIgnoresCut}},
 	{"copied during a return", copiedDuringReturn, nil},
