@@ -8,7 +8,7 @@
 
 **Fix.** The reply has the witness's query number. If the shard has answered a later query, the cold start, the declaration and the check of a site's coverage treat the reply like that of an empty witness.
 
-**What remains.** An empty group has no number, and the peer's report to it has none either, so its seeding still trusts the first witness. So do disks from before the second witness's start, on which that has left no trace.
+**What remains.** Disks from before the second witness's start, on which that has left no trace, still trust the first. So did an empty group, which is [QR1](seeded-group-trusts-replaced-witness.md).
 
 **Cost.** One field in the reply. A site that reaches only the first witness may need the confirmation that an empty witness needs.
 

@@ -157,7 +157,11 @@ func (s *State) ReplacePeer(peerSources *Sources) *State {
 	r.IsPeerDestroyed, r.CompleteMirrorPosition = peerSources == nil, 0
 	s.MirrorPosition, s.Closed = max(s.MirrorPosition, maxNumber), max(s.Closed, maxNumber)
 	seeded := s.Reseed()
-	seeded.Recovery = &Recovery{PeerRunId: r.RunId, OwnHold: peerSources.chooseHold(Hold_HOLD_ALL), SourceNodes: slices.Clone(peerSources.GetNodes())}
+	seeded.Recovery = &Recovery{
+		PeerRunId: r.RunId, OwnHold: peerSources.chooseHold(Hold_HOLD_ALL), SourceNodes: slices.Clone(peerSources.GetNodes()),
+		// No witness asks the new group again, so it keeps the promise of the lost one.
+		WitnessQueryNumber: r.WitnessQueryNumber,
+	}
 	if r.IsPeerDestroyed {
 		r.PeerDoubts = nil
 	}

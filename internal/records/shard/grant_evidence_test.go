@@ -53,6 +53,11 @@ func TestWitnessWithAnEarlierQueryExcludesNoGrant(t *testing.T) {
 			replica.machine.header.Protocol.Recovery = &crosssite.Recovery{WitnessQueryNumber: answeredNumber}
 		}
 		survivor := group.replicas[0].leader
+		replacement, report := &seeder{environment: group, machine: pair.groups[ids.SiteB].replicas[0].machine}, survivor.peer.newReport()
+		report.Confirmation.MirrorPosition++ // The lost group has had an entry.
+		replacement.checkLostGrant(report, func() {})
+		assert.Equal(t, answeredNumber != 0, replacement.lossCause != "", "seeding")
+
 		survivor.environment = group
 		group.postEvent(func() {})
 		pair.runEvents()
