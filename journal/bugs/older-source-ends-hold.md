@@ -8,14 +8,17 @@
 **Cause.** The wait for former voters covers only unknown envelopes. The merge made the envelope known, and the hold ended with the last source on a running node.
 If a running node shows the detachment, the site map refuses the seeding, so the older replica had to be down at that time.
 
-**Fix.** While the former voters need a confirmation, the origin's leader refuses the merge of an unknown envelope that was born in a detachment (`State.MayFormerVoterExtend`).
+**Fix.** While the former voters need a confirmation, the origin's leader refuses the merge of an unknown envelope that is private in the quarantined replica (`State.MayFormerVoterExtend`).
 The envelope stays unknown, so both sites answer 503. No other envelope has private steps, and no replicated rule changes. The status names the voters ahead of the merge, because that may wait for them.
 
 **Tests.** `TestOlderReplicaRestoresNoPrivateEnvelopeWhileAFormerVoterIsAwaited` ends the wait with the voter's return and with a confirmed loss. The model has `TestOlderSourceIsMergedOnlyAfterAFormerVoterHasReturned`
 and the mutation `merge-ignores-former-voter`, and its scenario `copied before a cut` has two faults again.
 
-**Cost.** Such a replica stays in its node's quarantine, with the only copy of those envelopes, until the voters return or the operator confirms. That also holds if it is the newest.
+**Cost.** One field in the request of a merge. Such a replica stays in its node's quarantine, with the only copy of those envelopes, until the voters return or the operator confirms. That also holds if it is the newest.
 If it was in the quarantine at the seeding, the shard's hold lasts as long.
+
+**Tried, and too wide.** Refusing every envelope that was born in a detachment, also one that has ended. After both sites had lost two disks, the shard then stayed held
+(`TestDoubtOfRestoredMachinesOutlastsLaterFaults`). A damaged replica is still judged that way.
 
 **Rejected on paper.** Restoring the envelope and keeping it in doubt at its origin: the other site would serve it as its home or after a takeover, and envelopes from earlier merges would be refused too.
 Holding the shard for every former voter that is down: that misses a lost disk, and stops the known envelopes.

@@ -97,10 +97,10 @@ func (s *State) MayAwaitNewerDisk(birth Birth) bool {
 	return r.GetTrust() == Trust_TRUST_PARTIAL && birth.Origin == s.getSelf() && r.PrivatePosition < birth.Position && birth.Position <= r.RestartPosition
 }
 
-// MayFormerVoterExtend reports whether a former voter may have private steps of the unknown envelope that starts with
-// create. required is what the former voters need. No merge restores such an envelope, since both sites would serve it.
-func (s *State) MayFormerVoterExtend(create StepLocation, required failover.OperatorConfirmation) bool {
-	return s.Recovery.GetTrust() == Trust_TRUST_PARTIAL && required != failover.ConfirmsNothing && create.Site == s.getSelf() && create.IsBacklog && !create.IsRestored
+// MayFormerVoterExtend reports whether a former voter may have later steps of an unknown envelope of origin that is private in a
+// quarantined replica. required is what the former voters need. No merge then restores the envelope, since both sites would serve it.
+func (s *State) MayFormerVoterExtend(origin ids.Site, required failover.OperatorConfirmation) bool {
+	return origin == s.getSelf() && s.Recovery.GetTrust() == Trust_TRUST_PARTIAL && required != failover.ConfirmsNothing
 }
 
 // AreOfSameGroup reports whether no re-seeding lies between two positions of one site's log.

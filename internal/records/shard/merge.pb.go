@@ -665,6 +665,8 @@ type MergeRequest struct {
 	IsCreateUnacknowledged bool `protobuf:"varint,13,opt,name=is_create_unacknowledged,json=isCreateUnacknowledged,proto3" json:"is_create_unacknowledged,omitempty"`
 	// For MERGE_ACTION_EXTEND: SourceChain.CommittedVersion.
 	CommittedVersion uint32 `protobuf:"varint,630,opt,name=committed_version,json=committedVersion,proto3" json:"committed_version,omitempty"`
+	// For MERGE_ACTION_EXTEND: SourceChain.MayBePrivate. Only the leader of the envelope's origin reads it.
+	MayBePrivate bool `protobuf:"varint,632,opt,name=may_be_private,json=mayBePrivate,proto3" json:"may_be_private,omitempty"`
 	// With MERGE_ACTION_DESCRIBE, asks for a page of envelopes instead of the Description. It needs cluster version 5.
 	ScanRequest   *backupapi.ScanRequest `protobuf:"bytes,340,opt,name=scan_request,json=scanRequest,proto3" json:"scan_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -825,6 +827,13 @@ func (x *MergeRequest) GetCommittedVersion() uint32 {
 		return x.CommittedVersion
 	}
 	return 0
+}
+
+func (x *MergeRequest) GetMayBePrivate() bool {
+	if x != nil {
+		return x.MayBePrivate
+	}
+	return false
 }
 
 func (x *MergeRequest) GetScanRequest() *backupapi.ScanRequest {
@@ -1211,7 +1220,7 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12 \n" +
 	"\fis_next_hash\x18\x04 \x01(\bR\n" +
-	"isNextHash\"\xe5\x06\n" +
+	"isNextHash\"\x8c\a\n" +
 	"\fMergeRequest\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.serafin.shard.v1.MergeActionR\x06action\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12,\n" +
@@ -1234,7 +1243,8 @@ const file_internal_records_shard_merge_proto_rawDesc = "" +
 	"\n" +
 	"loss_token\x18\xed\x04 \x01(\x06R\tlossToken\x128\n" +
 	"\x18is_create_unacknowledged\x18\r \x01(\bR\x16isCreateUnacknowledged\x12,\n" +
-	"\x11committed_version\x18\xf6\x04 \x01(\rR\x10committedVersion\x12B\n" +
+	"\x11committed_version\x18\xf6\x04 \x01(\rR\x10committedVersion\x12%\n" +
+	"\x0emay_be_private\x18\xf8\x04 \x01(\bR\fmayBePrivate\x12B\n" +
 	"\fscan_request\x18\xd4\x02 \x01(\v2\x1e.serafin.backup.v1.ScanRequestR\vscanRequest\"\xa1\x03\n" +
 	"\vMergeResult\x12<\n" +
 	"\n" +

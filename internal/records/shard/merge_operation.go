@@ -115,9 +115,8 @@ func (e mergeOperation) evaluateAtHome(target *history) {
 
 // awaitsFormerVoter applies crosssite.State.MayFormerVoterExtend to a request that would restore target.
 func (e mergeOperation) awaitsFormerVoter(target *history) bool {
-	request := e.operation.MergeRequest
-	return request.Action == MergeAction_MERGE_ACTION_EXTEND && !target.exists() && len(request.Steps) > 0 &&
-		e.evaluator.protocol.MayFormerVoterExtend(mustDecode[StoredStep](request.Steps[0]).getLocation(), e.evaluator.peer.confirmer.getRequiredConfirmation())
+	return e.operation.MergeRequest.MayBePrivate && !target.exists() &&
+		e.evaluator.protocol.MayFormerVoterExtend(target.key.GetOrigin(), e.evaluator.peer.confirmer.getRequiredConfirmation())
 }
 
 func (e mergeOperation) evaluateResolution(target *history) {

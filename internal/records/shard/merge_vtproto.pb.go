@@ -430,6 +430,18 @@ func (m *MergeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayBePrivate {
+		i--
+		if m.MayBePrivate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CommittedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedVersion))
 		i--
@@ -1209,6 +1221,9 @@ func (m *MergeRequest) SizeVT() (n int) {
 	}
 	if m.CommittedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedVersion))
+	}
+	if m.MayBePrivate {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2747,6 +2762,26 @@ func (m *MergeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 632:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBePrivate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBePrivate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5019,6 +5054,26 @@ func (m *MergeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 632:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBePrivate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBePrivate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

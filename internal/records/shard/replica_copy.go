@@ -178,6 +178,8 @@ type SourceChain struct {
 	Finalities []Finality
 	// IsCreateUnserved is the result of crosssite.State.IsKeptByUnservedDetach.
 	IsCreateUnserved bool
+	// MayBePrivate means that a quorum without the source may have acknowledged later steps without a grant.
+	MayBePrivate bool
 	// CommittedVersion is the last version that is final by commands which are known to be committed.
 	CommittedVersion uint32
 }
@@ -257,7 +259,10 @@ func (s *ReplicaCopy) ReadEnvelope(key ids.EnvelopeKey) SourceEnvelope {
 		if s.isSalvaged && len(chain.Branch) == 1 {
 			chain.Finalities[0] = s.getSalvagedFinality(key, chain.Branch[0], chain.Finalities[0])
 		}
-		chain.IsCreateUnserved = s.logged.Protocol.IsKeptByUnservedDetach(chain.Branch[0].getLocation())
+		create := chain.Branch[0].getLocation()
+		chain.IsCreateUnserved = s.logged.Protocol.IsKeptByUnservedDetach(create)
+		// Damage may have destroyed the header with the open Detach.
+		chain.MayBePrivate = s.logged.Protocol.IsPrivate(loaded.getBirth()) || s.isSalvaged && create.IsBacklog && !create.IsRestored && create.Site == s.machine.options.Site
 		result.Chains = append(result.Chains, chain)
 	}
 	if s.machine.isForked(key) {

@@ -100,7 +100,7 @@ func newExtension(chain shard.SourceChain, stepCount int, changes ShardChanges) 
 	}
 	return &shard.MergeRequest{
 		Action: shard.MergeAction_MERGE_ACTION_EXTEND, Steps: steps.EncodeSteps(), IsCreateUnacknowledged: !changes.mayBeAcknowledged(chain.Finalities[0]),
-		CommittedVersion: chain.CommittedVersion,
+		CommittedVersion: chain.CommittedVersion, MayBePrivate: chain.MayBePrivate,
 	}
 }
 

@@ -66,10 +66,11 @@ func (w *world) findRequiredConfirmation(s *site) failover.OperatorConfirmation 
 	return failover.DecideRequiredConfirmation(proofs, modelQuorumSize)
 }
 
-// awaitsFormerVoter reports whether s refuses to restore envelope index from the first source of owner.
-func (w *world) awaitsFormerVoter(s, owner *site, index int) bool {
-	create := owner.sources[0].envelopes[index].chain[0].location
-	return len(s.envelopes[index].chain) == 0 && s.protocol.MayFormerVoterExtend(create, w.findRequiredConfirmation(s)) && w.mutation != mergeIgnoresFormerVoter
+// awaitsFormerVoter reports whether s refuses to restore envelope index from its first source.
+func (w *world) awaitsFormerVoter(s *site, index int) bool {
+	birth := s.sources[0].envelopes[index].birth
+	return s.sources[0].protocol.IsPrivate(birth) && len(s.envelopes[index].chain) == 0 &&
+		s.protocol.MayFormerVoterExtend(birth.Origin, w.findRequiredConfirmation(s)) && w.mutation != mergeIgnoresFormerVoter
 }
 
 // acceptUnobservedRestore follows a round in which the counters have cleared old disks. Without a missing voter, no trace is left.

@@ -190,7 +190,7 @@ func (w *world) canMerge(owner, home *site, index int) bool {
 	if extension != nil && home.protocol.MayAwaitNewerDisk(w.getBirth(home, index)) && w.mutation != mergeIgnoresMissingVoter {
 		return false
 	}
-	if extension != nil && (w.awaitsFormerVoter(owner, owner, index) || w.awaitsFormerVoter(home, owner, index)) {
+	if extension != nil && w.awaitsFormerVoter(owner, index) {
 		return false
 	}
 	isHome := owner.protocol.GetHome(w.getMergeBirth(owner, index)) == home.id && home.protocol.CanAppendStep(birth)
