@@ -66,6 +66,7 @@ type Controller struct {
 	getSchedulingDelay atomic.Pointer[func() time.Duration]
 
 	isOverloaded, isLinkSaturated atomic.Bool
+	servesBothSites               atomic.Bool
 	saturatedIntervalCount        atomic.Int64
 
 	mutex      sync.Mutex
@@ -105,6 +106,12 @@ func (c *Controller) getRequestCost() int64 {
 		return overloadRequestCost
 	}
 	return RequestCost
+}
+
+// SetServesBothSites takes whether the clients of the peer site use this one. The minimum limit of Processing then
+// includes that of a node of the peer site, so the cluster's sum of minimum limits stays the same.
+func (c *Controller) SetServesBothSites(servesBothSites bool) {
+	c.servesBothSites.Store(servesBothSites)
 }
 
 // State describes one resource in bytes. Limit is 0 while there is none.
@@ -206,6 +213,9 @@ func (c *Controller) computeProcessingLimitLocked(usage intervalUsage) int64 {
 	// The second value follows the onset of a machine's delay at once.
 	currentRoundTrip := max(roundTrip, c.roundTrips.base.getValue()+c.siteRoundTrip.getValue())
 	sample := delaySample{target: 2*currentRoundTrip + processingAllowance, minLimit: minProcessingLimit}
+	if c.servesBothSites.Load() {
+		sample.minLimit *= 2
+	}
 	if len(c.writeLatencies) >= minLatencyCount {
 		slices.Sort(c.writeLatencies)
 		sample.delay, c.writeLatencies = c.writeLatencies[len(c.writeLatencies)/2], c.writeLatencies[:0]

@@ -19,12 +19,13 @@ const (
 )
 
 // RunFenceMonitor fences this site if it blocks writes while the peer is healthy, so that the peer can
-// take over. It resumes a site that has space and leaders again, and runs runDrainMonitor, runBacklogMonitor and runBackupTimeAdoption.
-// It returns when ctx ends.
+// take over. It resumes a site that has space and leaders again, and runs runDrainMonitor, runBacklogMonitor,
+// runPeerReadinessMonitor and runBackupTimeAdoption. It returns when ctx ends.
 func (c *SiteController) RunFenceMonitor(ctx context.Context) {
 	c.options.Transport.MarkRecoveryMethod(methodConsentToFence) // A fenced site must be able to refuse.
 	go c.status.runDrainMonitor(ctx)
 	go c.status.runBacklogMonitor(ctx)
+	go c.status.runPeerReadinessMonitor(ctx)
 	go c.runBackupTimeAdoption(ctx)
 	var current fenceAction
 	var startTime time.Time

@@ -44,6 +44,7 @@ func newStatusAggregator(view *siteView) *StatusAggregator {
 	a.handleInBackground(methodNodeSummary, transport.ScopeSite, a.serveNodeSummary)
 	a.handleInBackground(methodSiteSummary, transport.ScopeCluster, a.serveSiteSummary)
 	a.handleInBackground(methodRelaySiteSummary, transport.ScopeSite, a.relaySiteSummary)
+	a.handleInBackground(methodGetReadiness, transport.ScopeCluster, a.serveReadiness)
 	return a
 }
 
