@@ -69,3 +69,37 @@ func TestQueueThatGrowsBehindABurstOfPushesIsNoOverload(t *testing.T) {
 		})
 	}
 }
+
+// In each interval one write ends and three arrive.
+func TestProcessingQueueThatGrowsBehindABurstOfPushesIsNoOverload(t *testing.T) {
+	const writeCost = 400_000
+	for name, test := range map[string]struct {
+		pushSize           int64
+		duration           time.Duration
+		isOverloadExpected bool
+	}{
+		"few pushed bytes": {writeCost / 100, 2 * time.Second, true},
+		"burst of pushes":  {writeCost, maxDisplacementDuration - time.Second, false},
+		"lasting pushes":   {writeCost, maxDisplacementDuration + 2*time.Second, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			controller, account := NewController(MaxMemoryBudget), Account{ids.NewTenant("tenant"), ClassUpload}
+			controller.isRunning.Store(true) // The test runs the updates.
+			processing := controller.Processing
+			processing.limit = writeCost
+			for range test.duration / updateInterval {
+				for range 3 {
+					_, err := processing.enqueueRequest(account, writeCost, false, time.Now)
+					require.NoError(t, err)
+				}
+				(&Permit{processing, laneUploads, writeCost}).Release()
+				permit := controller.pushes.takePermit(account, test.pushSize)
+				permit.Release()
+				processing.endInterval(func(intervalUsage) int64 { return writeCost })
+				controller.updateWindowsLocked(time.Now())
+				time.Sleep(updateInterval)
+			}
+			require.Equal(t, test.isOverloadExpected, processing.overload.isOverloaded(), name)
+		})
+	}
+}

@@ -66,8 +66,12 @@ func (c *Controller) updateWindowsLocked(now time.Time) (isActive bool) {
 		return true
 	})
 	link, uploadRate, isBurst := c.Link.getState(), c.Link.getCostPerSecond(), c.Link.isBehindBurst()
+	processingRate := c.Processing.getCostPerSecond()
 	hasPushes := c.pushes.endInterval(func(usage intervalUsage) int64 {
-		c.Link.isDisplaced.Store(displacementRatio*(usage.costPerSecond+float64(usage.demand)) > uploadRate)
+		displacedRate := displacementRatio * (usage.costPerSecond + float64(usage.demand))
+		c.Link.isDisplaced.Store(displacedRate > uploadRate)
+		// A step holds its permit of Processing while it waits for pushes.
+		c.Processing.isDisplaced.Store(displacedRate > processingRate)
 		usage.costPerSecond = max(usage.costPerSecond, float64(c.pushBytesPerSecond.Swap(0))) + uploadRate
 		if link.Queued > 0 && !isBurst {
 			return min(c.computeWindowLocked(usage, minPushWindow), max(link.Limit, minPushWindow))
