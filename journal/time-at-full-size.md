@@ -93,8 +93,8 @@ In the second run the machines' time was 14% program, 36% kernel, 17% stolen, 4%
 | Failed actions | 0 | 2 | 0 |
 
 An earlier run of `19ee7271` had a longest wait of 31.6 s, and site b still owed 13,000 files after 40 s. In it the slowest 1% spent 12.5 of their 13 s outside the server's stages, and every node of site a, but none of site b, logged 429 for `processing`.
-So the waits are repeats after 429. Probably site a takes all requests while site b is not ready, and must then also replicate them. The middle column was already overloaded before the return, in the first runs on its machines, so it shows little.
-**Release 0.4 is worse here than 0.3,** and no run says which fix is the cause.
+So the waits are repeats after 429. The middle column was already overloaded before the return, in the first runs on its machines, so it shows little.
+**These builds are worse here than release 0.3.** Runs in virtual time found [a cause](bugs/catch-up-starves-signers.md#a-return-at-the-peak-was-worse-than-in-release-03), whose fix has not run on these machines.
 
 ## What stands in the way
 

@@ -49,4 +49,36 @@ The pushes cannot yield, because the only alternative is a `single_site` receipt
 
 **Test of what stays open**, allowed to fail. `TestCatchUpDoesNotStarveLiveRequests` caps the returning site's network in virtual time, and allows 0.5 s beyond the usual wait.
 
-At 2 x 40 machines and the peak rate of large files, [the longest wait](../time-at-full-size.md#with-the-second-round-trip) was 25 to 32 s, against 13 s in release 0.3. The runs above precede the bound of 1 s on the wait for a push (PU3).
+The runs above precede the bound of 1 s on the wait for a push (PU3).
+
+## A return at the peak was worse than in release 0.3
+
+**Symptom.** At 2 x 40 machines and the peak rate of large files, [the longest wait](../time-at-full-size.md#with-the-second-round-trip) was 25 to 32 s, against 13 s in release 0.3. Only the surviving site answered 429, for `processing`.
+
+**Cause.** Two fixes together. Since [GE6](rebuilt-site-is-ready-without-files.md) the returning site is not ready until it has its files, so the other keeps all clients. And the freshness and outside rounds almost double the time of a write.
+On busy machines that time is above the target of the [admission control](../admission.md) without any queue, so the window stays at its minimum of 5 MiB. At 300 ms it passes 17 MB/s, and the peak is 18 MB/s for each node of one site.
+The queue grew, which counted as overload, and the Go client waits up to 2, 4 and 8 s after successive 429s.
+
+**Fix.**
+
+1. A node's minimum window is 10 MiB while its site serves the clients of both. That lasts from the loss of the other site until none of its nodes has reported for 10 s that it is not ready. A node asks one of them each second meanwhile.
+2. A queue behind a burst of pushes is no sign of overload for `processing` either, as for the link. A step holds its permit while it waits for pushes.
+
+**Measurements** in virtual time, where work costs no CPU. `serafin bench` sent 75 actions/s of 400 KB to a1 and b1 of 2 x 3 nodes, which is the share of two nodes of 2 x 40. Site a had `delay a a 12ms` and 1,000 Mbit/s per node.
+With those 12 ms at both sites, a healthy action takes 200 ms, and 105 ms in release 0.3, as on the busy machines. Cells are the longest wait of each run in s; a star marks a run with 429 at a1.
+
+| Build | Site b: 24 ms, 500 Mbit/s; outage of 14 s | Site b: 12 ms, 280 Mbit/s; outage of 8 s |
+| --- | --- | --- |
+| Release 0.3 | 1.5, 1.3 | 17.7*, 11.7* |
+| Before | 13.1*, 11.0* | 14.5*, 13.7* |
+| Before, without the rule of GE6 | 1.4 | |
+| The first fix | 1.3, 1.3 | 11.0*, 12.3*, 3.5*, 2.8, 6.3*, 6.5* |
+| **Both fixes** | 1.0, 0.9 | 2.6, 2.9, 3.2, 3.1, 2.6, 2.6 |
+
+**Not measured on separate machines.** There the surviving site's cores may be a limit too. Six processes on four cores did not show the bug at this rate.
+
+**Tests.** `TestSiteAdmitsTheLoadOfBothWhileTheOtherCatchesUp`, `TestMinimumProcessingLimitIsDoubledUntilTheOtherSiteIsReady` and `TestProcessingQueueThatGrowsBehindABurstOfPushesIsNoOverload`.
+
+**Cost.** A real overload of the surviving site admits a longer queue: with 350 Mbit/s at site a, the median was 3.1 s against 2.2 s, in one run each. Live requests leave the backlog less of a full network, so it can end later.
+
+**Rejected on paper.** A minimum of 10 MiB at all times doubles the queue of [every overload](../minimum-window.md). Without the rule of GE6, a load balancer sends reads to a site that cannot serve them.
