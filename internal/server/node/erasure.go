@@ -76,9 +76,16 @@ func (n *node) checkQuarantineEmpty(context.Context) error {
 	return nil
 }
 
-func (n *node) startErasure(eraser *erasure.Service) {
+func (n *node) announceErasureWatermark() {
+	options := erasure.Options{FS: n.environment.FS, ProgressPath: n.getErasurePath(), Transport: n.transport, SiteMap: n.siteMap, IsUp: n.liveness.IsUp}
+	n.startErasureTask(func(ctx context.Context) { erasure.AnnounceWatermark(ctx, options) })
+}
+
+func (n *node) startErasure(eraser *erasure.Service) { n.startErasureTask(eraser.Run) }
+
+func (n *node) startErasureTask(run func(context.Context)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var runner sync.WaitGroup
-	runner.Go(func() { eraser.Run(ctx) })
+	runner.Go(func() { run(ctx) })
 	n.cleanups = append(n.cleanups, runner.Wait, cancel)
 }

@@ -117,10 +117,7 @@ func DiscardWatermark(fs vfs.FS, progressPath string) error {
 // New registers the handlers. The node must have joined its site.
 func New(options Options) *Service {
 	s := &Service{options: options}
-	if content, err := atomicfile.ReadFile(options.FS, options.ProgressPath); err != nil || json.Unmarshal(content, &s.progress) != nil {
-		s.progress = progress{} // The next pass replaces a missing or damaged file.
-	}
-	stored := s.progress
+	stored := readProgress(options.FS, options.ProgressPath)
 	s.graceWait = stored.GraceWait
 	s.progress = stored.inheritWatermark(options.SiteMap.GetMap().GetErasedBefore()).limitSearchTime(options.Packs.GetOpenTime())
 	if stored.IsDiskNew || s.progress.SearchTime.Before(stored.SearchTime) {
@@ -135,6 +132,9 @@ func New(options Options) *Service {
 	})
 	options.Transport.Handle(transport.MethodErasureGetStatus, transport.ScopeSite, func(request *transport.Request) {
 		go func() { request.Answer(s.serveStatus()) }()
+	})
+	options.Transport.Handle(transport.MethodErasureLowerWatermark, transport.ScopeSite, func(request *transport.Request) {
+		go func() { request.Answer(nil, s.serveAnnouncement(request.Payload)) }()
 	})
 	return s
 }
