@@ -18,7 +18,6 @@ import (
 	"serafin.example/store/internal/archive/sitearchive"
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/dev/history"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 )
@@ -240,7 +239,6 @@ func TestDamagedBundlesAreNeitherServedNorReliedOn(t *testing.T) {
 
 // Fault test 4. Each request arrives at another moment around the eviction of its file, whose deletes reach one node late.
 func TestReferencesBulkSendsAndPurgesRaceEviction(t *testing.T) {
-	knownbug.AllowFailure(t, "PV1", "503 unavailable timeout the request made no progress within 3.8s")
 	const envelopeCount, interval = 90, 80 * time.Millisecond
 	runEvictionTest(t, func(t *testing.T, f evictionFixture) {
 		f.finishEnvelopes(envelopeCount)

@@ -61,3 +61,17 @@ func TestReadDuringAPurgeReportsNoLostFile(t *testing.T) {
 		require.Equal(t, http.StatusGone, read.Status, "%s", read)
 	}, withArchiveAfter(0), withOneShard)
 }
+
+// Each query of a2 takes 0.4 s, and the create makes more than ten in series.
+func TestCreateAtADelayedNodeOutlastsThePromotionOfItsFile(t *testing.T) {
+	runArchiverTest(t, func(t *testing.T, archiver *archiverFixture) {
+		f, document := evictionFixture{archiver}, history.NewFile(scenario.SmallFileSize)
+		f.envelopeIDs = []string{f.finishEnvelope(document)}
+		f.waitForEviction()
+		f.InjectFaults("delay a1 a2 200ms", "delay a3 a2 200ms")
+		time.Sleep(3 * time.Second)
+		create := f.SendOnce("a2", f.newReference(document))
+		require.True(t, create.IsSuccess(), "%s", create)
+		f.InjectFaults("heal")
+	}, withArchiveAfter(0), withOneShard)
+}

@@ -117,6 +117,16 @@ func (f *flight) acquireBudget(ctx context.Context, budget *semaphore.Weighted, 
 	return budget.Acquire(ctx, cost)
 }
 
+// reportWhenLocated reports progress once a fetch has its first chunk. It returns at the latest when the flight ends.
+func (f *flight) reportWhenLocated(ctx context.Context) {
+	select {
+	case <-f.located:
+		watchdog.ReportProgress(ctx)
+	case <-f.finished:
+	case <-ctx.Done():
+	}
+}
+
 func (f *flight) waitUntilFinished(ctx context.Context) error {
 	return waitForFirstFlight(ctx, []*flight{f})
 }
