@@ -6,12 +6,12 @@
 
 **Cause.** A fetch stored its bytes as an upload, which is a proof, however long ago it had found the file to exist. A read took a file that was absent for lost, although its record had gone meanwhile.
 
-**Fix.** From cluster version 6, a fetch or a promotion stores copies with the origin that a repair would give them. It then asks the shards and the other site, and renews the copies as uploads only if the file still exists (`fetched_copies.go`). For a file of one chunk the question follows the read and precedes the only write ([PV1](slow-node-fetch-timeout.md)). A write that has waited for a fetch checks the existence again before it names the file. A read that misses a file reads its record again.
+**Fix.** From cluster version 6, a fetch or a promotion stores copies with the origin that a repair would give them. It then asks the shards and the other site, and renews the copies as uploads only if the file still exists (`fetched_copies.go`). A write that has waited for a fetch checks the existence again before it names the file. A read that misses a file reads its record again.
 
 **Rejected.** The origin uncertain for all fetched copies: a purged file would answer 503 for a whole grace period. Never confirming them: each download would search the shards until cleanup has run.
 
 **Test.** `TestPromotionDuringAPurgeDoesNotReviveTheFile`, `TestReadDuringAPurgeReportsNoLostFile`, `TestFetchProvesAFileOnlyIfItStillExists`.
 
-**Cost.** A fetch takes a round trip to the other site or a search of the shards. For a large file or a batch it also takes two more queries inside the site, one of them with a write. Uploads and the catch-up of hot files are unchanged.
+**Cost.** A fetch takes a round trip to the other site or a search of the shards. It also takes two more queries inside the site, one of them with a write. Uploads and the catch-up of hot files are unchanged.
 
-**What remains.** By the code, a purge and a whole download can fall between the last question and the renewal or the write of a small file. Each is one write inside the site.
+**What remains.** A purge and a download can fall between the last question and the renewal ([QF1](late-proof-revives-file.md)).

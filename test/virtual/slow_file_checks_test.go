@@ -93,7 +93,6 @@ func TestReadWaitsForTheCheckOfManySmallFiles(t *testing.T) {
 }
 
 func TestReadWaitsForSmallFilesBelowTheMinimumReadRate(t *testing.T) {
-	knownbug.ExpectFailure(t, "PU2", "the read has failed")
 	requireReadOfSlowFiles(t, 10<<10)
 }
 

@@ -136,9 +136,12 @@ func (r *Resolver) checkBatch(ctx context.Context, files []ids.FileInfo) (locati
 	for _, file := range files {
 		options.readSize += max(file.Size, 0)
 	}
-	// No check of a small file is ever reused.
-	options.forbidsReuse = options.readSize > pack.ChunkSize && r.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules)
-	if options.readSize <= pack.ChunkSize {
+	// Many small files take longer than their size implies. That wait ends with a negative answer, so it delays no fetch.
+	options.checkTimeout = computeCheckTimeout(files) - options.getReadTime(minReadRate)
+	isLong := options.readSize > pack.ChunkSize || options.checkTimeout > 0
+	// No check of a small file is ever reused, but without forbidsReuse a node abandons it after queryTimeout.
+	options.forbidsReuse = isLong && r.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules)
+	if !isLong {
 		return r.quorum.runQuery(ctx, options)
 	}
 	err = watchdog.RunUntimed(ctx, func() error {
