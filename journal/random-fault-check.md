@@ -146,7 +146,7 @@ reverted, seeds 26, 83, 95, 135 and 144 fail, at which the search stops.
 Seeds 800008 and 700038 had seven `no_hang` warnings, of up to 5.5 s. Each was a JSON action that named a file under 1 MiB and was sent while
 files were held back. In seed 800008 the hold ended at 67.4 s and the answers came at 70.5 to 71.1 s: the fetch from the other site restarted the
 progress timer, and the step then had its own 3.4 s. It is the bug of seed 310 on another path. That fix and its test covered only files that
-arrive in the request, and this one needs a second fault that stalls the step just after the hold. 08fc0fb fixes it (`TestFetchOfSmallFileIsNoProgress`).
+arrive in the request, and this one needs a second fault that stalls the step just after the hold. 08fc0fb fixed it, and interim responses have [replaced that rule](bugs/slow-node-fetch-timeout.md).
 
 ### Fixed: the checker trusted the wall clock and the disk
 

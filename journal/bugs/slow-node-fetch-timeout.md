@@ -9,6 +9,7 @@
 **Fix.** A write's timeout restarts when the fetch of a file that it names has the first chunk, and again when that file is pinned. Since [PD3](large-files-silence-writes.md) such a request gets interim responses, so it is never silent for 4 s.
 
 **Test.** `TestCreateAtADelayedNodeOutlastsThePromotionOfItsFile`. The finder passed 60 runs, in which the slowest create took 5.8 s.
+`TestFetchOfSmallFileIsProgress` replaces a test that asserted the opposite, to prevent such a silence.
 
 **Cost.** A write that fetches a small file and then stalls gets its 503 up to 7.6 s later.
 

@@ -72,6 +72,7 @@ func TestCreateAtADelayedNodeOutlastsThePromotionOfItsFile(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		create := f.SendOnce("a2", f.newReference(document))
 		require.True(t, create.IsSuccess(), "%s", create)
+		require.Less(t, create.Silence, 4*time.Second)
 		f.InjectFaults("heal")
 	}, withArchiveAfter(0), withOneShard)
 }

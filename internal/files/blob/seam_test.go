@@ -116,24 +116,17 @@ func TestFilesAtThePeerSiteAreFetched(t *testing.T) {
 	})
 }
 
-// Otherwise an action could wait one timeout for a file of the peer site, and another for its step.
-func TestFetchOfSmallFileIsNoProgress(t *testing.T) {
+func TestFetchOfSmallFileIsProgress(t *testing.T) {
 	t.Parallel()
-	const timeout = 4 * time.Second
 	c := newTestCluster(t, 3)
 	file := c.newFile(smallSize)
-	c.uploadToOneSite(c.getNode(ids.SiteA, 1), file)
-	ctx, cancel := watchdog.WithTimeout(c.ctx, timeout)
+	ctx, cancel := watchdog.WithTimeout(c.ctx, testTimeout)
 	defer cancel()
-	restartedTimeout := time.After(timeout + timeout/2)
-	time.Sleep(timeout / 2)
+	c.uploadToOneSite(c.getNode(ids.SiteA, 1), file)
+	startTime := time.Now()
 	_, err := c.getNode(ids.SiteB, 1).Resolver.Resolve(ctx, []ids.FileKey{file.Key})
 	require.NoError(t, err)
-	select {
-	case <-ctx.Done():
-	case <-restartedTimeout:
-		t.Fatal("the fetch restarted the timeout")
-	}
+	require.Less(t, watchdog.GetUsedTime(ctx), time.Since(startTime), "the fetch has not restarted the timeout")
 }
 
 func TestConcurrentFetchesShareOneFlight(t *testing.T) {
