@@ -1,6 +1,6 @@
 # PW1, PW2: two single failures around fetches
 
-**Found by** the test suite, once each. The causes come from reading. Each has a test that gives the same message, but the original runs left no trace that would prove it.
+**Found by** the test suite, once each. Each was reproduced with the same message, but the original runs left no trace that would prove the same cause.
 
 ## A deleted file was called lost (PW1)
 
@@ -17,15 +17,16 @@ and the next cleanup round deleted the file while the home waited for it. The sh
 
 **What remains.** By the code, a bulk send can get that 503 if a whole round falls between its pin and its first row. Its repeat gets 422. A delay of 300 ms inside the site did not reproduce that.
 
-## A slow renewal failed a fetch (PW2)
+## A fetch on a new cluster found too few nodes (PW2)
 
-**Symptom.** `TestOlderFlightIsNoProofOfAbsence` failed after 10 s, instead of 0.5 s, with "too few nodes answer for file".
+**Symptom.** `TestOlderFlightIsNoProofOfAbsence` failed with "too few nodes answer for file". 12 of 300 runs of it and of a similar test did.
 
-**Cause.** In a fetch, only the confirmation that [PB6's fix](fetch-revives-purged-file.md) added gives that message. Its renewal waits for a sync, but has the 2 s of a lookup, and it also served as the pin.
-So a slow disk failed a fetch whose file was already durable.
+**Cause.** The tests' cluster started its nodes one by one. Node b1 dialed b2 and b3 before they had an address, and after a failed dial the transport fails the calls of that channel for 50 ms. A fast test reached the pin of its fetch in that time.
 
-**Fix.** A file whose renewal fails is pinned without one, which needs no sync. Cleanup confirms its copies if the renewal never applies.
+The search for that found a second way to this message, in the store. The renewal that [PB6's fix](fetch-revives-purged-file.md) added waits for a sync, but has the 2 s of a lookup, and it also served as the pin. So a slow disk failed a fetch whose file was already durable.
 
-**Test.** `TestFetchSucceedsIfItsRenewalOutlastsTheQueryTimeout`.
+**Fix.** All nodes of the tests' cluster listen before the first one starts. In the store, a file whose renewal fails is pinned without one, which needs no sync. Cleanup confirms its copies if the renewal never applies.
+
+**Tests.** The finder, in 300 runs. `TestFetchSucceedsIfItsRenewalOutlastsTheQueryTimeout`.
 
 **Cost.** One more query after a failed renewal.

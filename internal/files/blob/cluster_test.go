@@ -135,8 +135,13 @@ func newTestClusterAtVersion(tb testing.TB, nodesPerSite int, version clusterver
 			c.stopNode(node)
 		}
 	})
+	// All nodes listen before the first one dials, because a failed dial makes the calls of the next 50 ms fail.
+	transports := map[ids.NodeID]*transport.Transport{}
 	for _, node := range slices.Concat(c.siteNodes[:]...) {
-		c.startNode(node)
+		transports[node] = c.network.StartTransport(node)
+	}
+	for _, node := range slices.Concat(c.siteNodes[:]...) {
+		c.startService(node, c.openPacks(node), transports[node])
 	}
 	return c
 }
@@ -178,11 +183,20 @@ func (c *testCluster) getDirectory(node ids.NodeID) string {
 	return filepath.Join(c.directory, node.String())
 }
 
-func (c *testCluster) startNode(node ids.NodeID) {
+func (c *testCluster) openPacks(node ids.NodeID) *pack.Store {
 	packs, err := pack.Open(pack.Options{FS: fillableFS{vfs.Default, c, node}, Directory: filepath.Join(c.getDirectory(node), "files"), OnFatal: func(err error) { c.tb.Error(err) }})
 	require.NoError(c.tb, err)
-	started := &testNode{packs: packs, transport: c.network.StartTransport(node)}
-	require.NoError(c.tb, started.transport.GetClusterVersion().RaiseVersion(c.version))
+	return packs
+}
+
+func (c *testCluster) startNode(node ids.NodeID) {
+	c.startService(node, c.openPacks(node), c.network.StartTransport(node))
+}
+
+func (c *testCluster) startService(node ids.NodeID, packs *pack.Store, nodeTransport *transport.Transport) {
+	started := &testNode{packs: packs, transport: nodeTransport}
+	err := started.transport.GetClusterVersion().RaiseVersion(c.version)
+	require.NoError(c.tb, err)
 	started.Service, err = New(Options{
 		Transport: started.transport, Packs: packs, SpoolDirectory: filepath.Join(c.getDirectory(node), "spool"),
 		LossPath:    filepath.Join(c.getDirectory(node), "lost-files"),
