@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/cli/backup"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
@@ -269,5 +270,43 @@ func TestSiteDeliversAcknowledgedCreatesBehindAnEnvelopeWithAnUndecidedPurge(t *
 		purges.Wait()
 		err := consumer.readToEnd(t, "b")
 		require.True(t, consumer.hasEvent(id), "the feed lacks the acknowledged create: %v", err)
+	}, useOneShard)
+}
+
+func TestFeedMarksNoCreateAsTheDuplicateOfARestoredTombstone(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		s.InjectFaults("cut a witness", "cut a b")
+		s.CreateEnvelope("a")
+		s.CreateEnvelope("b")
+		const pairCount = 8
+		var keptIDs, purgedIDs []string
+		for index := range pairCount {
+			create := s.NewCreate(history.NewFile(scenario.SmallFileSize))
+			keptIDs = append(keptIDs, s.WaitForSuccess(bothSites[index%2], create).EnvelopeID)
+			purgedIDs = append(purgedIDs, s.WaitForSuccess(bothSites[1-index%2], create).EnvelopeID)
+		}
+		s.InjectFaults("heal")
+		s.WaitUntilHealthy()
+		for _, id := range purgedIDs {
+			s.WaitForSuccess("a", s.NewAction(id, client.StepVoid))
+			s.WaitForSuccess("a", s.NewPurge(id))
+		}
+		f, target := newBackupFixture(t), startNewCluster(t, s.Cluster, withOneShard)
+		f.runBackup(s.Cluster)
+		_, err := f.restoreInto(target, backup.RestoreOptions{IsDataLossConfirmed: true})
+		require.NoError(t, err)
+
+		for _, site := range bothSites {
+			var createdIDs []string
+			for page := (client.EventPage{HasMore: true}); page.HasMore; {
+				page, err = target.NewSiteClient(site).ReadEvents(t.Context(), client.EventQuery{Cursor: page.Cursor})
+				require.NoError(t, err)
+				for _, event := range page.Events {
+					require.Empty(t, event.DuplicateOf, "envelope %s at site %s", event.EnvelopeID, site)
+					createdIDs = append(createdIDs, event.EnvelopeID)
+				}
+			}
+			require.Subset(t, createdIDs, keptIDs)
+		}
 	}, useOneShard)
 }

@@ -90,7 +90,7 @@ func (p *feedPager) newDuplicateReport(event *FeedEvent) *FeedEvent {
 	if subject.isPurged {
 		subject, other = other, subject
 	}
-	if subject.isPurged || !other.isPurged && p.findPassedEvent(other.steps[:1]) == nil {
+	if subject.isPurged || !other.isPurged && !p.hasPassedCreate(other) {
 		return nil
 	}
 	report := p.findPassedEvent(subject.steps)
@@ -102,6 +102,12 @@ func (p *feedPager) newDuplicateReport(event *FeedEvent) *FeedEvent {
 		}
 	}
 	return report
+}
+
+// hasPassedCreate is false for a restored tombstone, whose location has the row of another step.
+func (p *feedPager) hasPassedCreate(source *history) bool {
+	event := p.findPassedEvent(source.steps[:1])
+	return event != nil && (!source.isPurged || !event.isPurge() && event.GetEnvelopeID() == source.key.GetID())
 }
 
 // findPassedEvent returns the event of the last of steps that the cursor has passed, or nil.

@@ -117,7 +117,7 @@ func (p *feedPager) prepareEvent(event *FeedEvent) (tentative *writtenStep) {
 		event.resolveIDs(source)
 	}
 	// Only the second of the two creates in a chain of cursors names the other.
-	if duplicate != nil && p.findPassedEvent(duplicate.steps[:1]) != nil {
+	if duplicate != nil && p.hasPassedCreate(duplicate) {
 		event.DuplicateOf = duplicate.key.GetID().String()
 	}
 	return nil
