@@ -126,3 +126,21 @@ func TestNodeThatRefusesStepsForSpaceWritesTheAuditRecordOfAPurge(t *testing.T) 
 		require.Len(t, listAuditRecords(t, s, "b", "target="+voidedID), 1)
 	})
 }
+
+// The start of node a1 waits for the slow node a2. One of the delays makes a delivery of the spool fall into that wait.
+func TestNodeWithASpooledAuditRecordStartsInAnOutage(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		s.InjectFaults("kill b")
+		s.CreateEnvelope("a")
+		for range 6 {
+			require.NoError(t, s.GetOperator().SetSiteMode(t.Context(), "a", client.ModeActive))
+		}
+		for delay := 20; delay <= 200; delay += 20 {
+			s.InjectFaults(fmt.Sprintf("delay a1 a2 %dms", delay), "kill a1", "start a1")
+			s.WaitForSuccess("a1", s.NewCreate(history.NewFile(scenario.SmallFileSize)))
+		}
+		s.InjectFaults("heal", "start b")
+		s.WaitUntilHealthy()
+		require.NotEmpty(t, listAuditRecords(t, s, "b", "operation=site_mode"))
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/problem"
 	"serafin.example/store/internal/cluster/freshness"
 	"serafin.example/store/internal/net/transport"
 	"serafin.example/store/internal/server/api"
@@ -13,8 +14,16 @@ import (
 // startFreshnessChecker requires that the node is admitted and has fetched the key changes.
 func (n *node) startFreshnessChecker(lifetime context.Context) {
 	n.tenants.FetchQuotaRevisions(lifetime, n.shards.ReadQuotaRevisions())
-	n.freshness = n.newSiteChecker(lifetime, transport.MethodFreshnessGetVersions,
-		n.evidence.GetFreshnessSource(), n.siteMap.GetFreshnessSource(), n.keys.GetFreshnessSource(), n.tenants.GetFreshnessSource())
+	n.freshness.Store(n.newSiteChecker(lifetime, transport.MethodFreshnessGetVersions,
+		n.evidence.GetFreshnessSource(), n.siteMap.GetFreshnessSource(), n.keys.GetFreshnessSource(), n.tenants.GetFreshnessSource()))
+}
+
+// confirmState fails until the checker runs. Background work can use the coordinator earlier, because the checker's sources need it.
+func (n *node) confirmState(ctx context.Context) error {
+	if checker := n.freshness.Load(); checker != nil {
+		return checker.ConfirmState(ctx)
+	}
+	return problem.Unavailablef(problem.ReasonStarting, "node %s is starting", n.process.Self)
 }
 
 func (n *node) newSiteChecker(lifetime context.Context, method transport.Method, sources ...freshness.Source) *freshness.Checker {
