@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"time"
 
 	"serafin.example/store/internal/base/clock"
@@ -61,14 +62,25 @@ func callSite[T any](ctx context.Context, c *NodeClient, site ids.Site, callNode
 		return nil, fmt.Errorf("the cluster file lists no node of site %s", site)
 	}
 	var reportedErr error
-	for deadline := time.Now().Add(retryTimeout); ; c.urlIndex++ {
-		result, err := callNode(urls[c.urlIndex%len(urls)])
+	// candidateURLs are the nodes that have not timed out.
+	candidateURLs := slices.Clone(urls)
+	for deadline := time.Now().Add(retryTimeout); ; {
+		baseURL := urls[c.urlIndex%len(urls)]
+		result, err := callNode(baseURL)
 		if err == nil || clusterclient.IsRefusal(err) {
 			return result, err
 		}
 		reportedErr = chooseReportedError(reportedErr, err)
 		if time.Now().After(deadline) {
 			return nil, fmt.Errorf("no node of site %s completed the request within %s: %w", site, retryTimeout, reportedErr)
+		}
+		c.urlIndex++
+		if requestErr, isRequestErr := errors.AsType[*url.Error](err); isRequestErr && requestErr.Timeout() {
+			// The next nodes often share the host or the rack of this one, and each would take a whole timeout.
+			candidateURLs = slices.DeleteFunc(candidateURLs, func(candidate string) bool { return candidate == baseURL })
+			if respondingURL := c.admin.FindRespondingNode(ctx, candidateURLs); respondingURL != "" {
+				c.urlIndex = slices.Index(urls, respondingURL)
+			}
 		}
 		if err := clock.Sleep(ctx, retryDelay); err != nil {
 			return nil, fmt.Errorf("%w; last attempt: %w", err, reportedErr)

@@ -1,13 +1,20 @@
 package admin
 
 import (
+	"bufio"
+	"context"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cli/clusterclient"
 	"serafin.example/store/internal/cli/clusterfile"
 	"serafin.example/store/internal/cluster/membership/nodeapi"
@@ -27,4 +34,30 @@ func TestLaterFailureDoesNotHideUnknownOutcome(t *testing.T) {
 		reportedErr = chooseReportedError(reportedErr, err)
 	}
 	require.ErrorIs(t, reportedErr, clusterclient.ErrOutcomeUnknown)
+}
+
+func TestNodeCommandWaitsForOnlyOneOfManySilentNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const silentCount = 13
+		cluster := &clusterfile.File{DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
+			clientConnection, serverConnection := net.Pipe()
+			go func() {
+				defer serverConnection.Close()
+				if _, err := http.ReadRequest(bufio.NewReader(serverConnection)); err == nil && address == fmt.Sprintf("a%d:80", silentCount+1) {
+					fmt.Fprint(serverConnection, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+				}
+				_, _ = io.Copy(io.Discard, serverConnection) // It ends when the client closes the connection.
+			}()
+			return clientConnection, nil
+		}}
+		for index := range silentCount + 1 {
+			cluster.Nodes = append(cluster.Nodes, clusterfile.Node{Site: "a", URL: fmt.Sprintf("http://a%d", index+1)})
+		}
+		client, err := NewNodeClient(cluster)
+		require.NoError(t, err)
+		startTime := time.Now()
+		_, err = client.ListNodes(t.Context(), ids.SiteA)
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), 10*time.Second)
+	})
 }

@@ -158,6 +158,26 @@ func selectReportedError(previous, next error, isWrite bool) error {
 	return next
 }
 
+// FindRespondingNode asks all baseURLs at once, and returns the first whose /healthz succeeds within hedgeDelay, or "".
+func (c *AdminClient) FindRespondingNode(ctx context.Context, baseURLs []string) string {
+	ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
+	defer cancel()
+	respondingURLs := make(chan string, len(baseURLs))
+	for _, baseURL := range baseURLs {
+		go func() {
+			if _, err := CallNode[struct{}](ctx, c, baseURL, "/healthz", nil); err == nil {
+				respondingURLs <- baseURL
+			}
+		}()
+	}
+	select {
+	case baseURL := <-respondingURLs:
+		return baseURL
+	case <-ctx.Done():
+		return ""
+	}
+}
+
 // GetFromAnyNode is CallAnyNode without a body.
 func GetFromAnyNode[T any](ctx context.Context, c *AdminClient, baseURLs []string, path string) (*T, error) {
 	return CallAnyNode[T](ctx, c, baseURLs, path, nil)

@@ -1,0 +1,15 @@
+# QC1: one silent machine made every `serafin node` command fail
+
+**Found by** an independent tester of the runbook, a model. Release 0.3 has it too.
+
+**How it showed.** A host with the first four nodes of `cluster.json` dropped all packets. `node add`, `decommission`, `list` and `safe-to-stop` failed after 32 s in every repeat, so the machine could not be replaced.
+
+**Cause.** The commands tried the nodes in order for 30 s, and a silent node takes 8 s.
+
+**Fix.** After a timeout, a command asks all nodes that have not timed out for `/healthz`, and continues with the first that answers.
+
+**Rejected.** Trying every node once before giving up. A site of 40 that is silent would take over five minutes to fail.
+
+**Test.** `TestNodeCommandWaitsForOnlyOneOfManySilentNodes` fails without the fix. The finder's script passes.
+
+**Cost.** One request to each node after a timeout. The writes of the `archive`, `fork` and `site acknowledge-loss` commands still try every node in order: they take 8 s per silent node, but do not give up.
