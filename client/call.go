@@ -269,6 +269,9 @@ func (c *Client) buildRequest(ctx context.Context, target *node, call *call) *ht
 		} else if len(call.outcome.listReportedSites()) > 0 {
 			setHeader(triedSiteHeaderName, call.outcome.formatTriedSites()+";"+mode.getOtherSiteValue(true))
 		}
+		if mode == StrictAfterUnknownOutcome {
+			setHeader(strictForwardingHeaderName, "true")
+		}
 	}
 	if call.includesRecord {
 		setHeader("Prefer", "return=representation")

@@ -6,7 +6,8 @@ type StrictMode int
 const (
 	// StrictNever is the default.
 	StrictNever StrictMode = iota
-	// StrictAfterUnknownOutcome selects those of which this Client has sent an attempt with an unknown outcome to the other site.
+	// StrictAfterUnknownOutcome selects those of which this Client has sent an attempt with an unknown outcome to the other site,
+	// and those that a site may have forwarded to the other.
 	StrictAfterUnknownOutcome
 	// StrictAlways selects all, for a program that may be repeating the calls of an earlier process.
 	StrictAlways

@@ -16,9 +16,11 @@ const (
 	// otherSiteHeaderName tells a site that the other site may have created the request's envelopes.
 	otherSiteHeaderName = "Serafin-Tried-Other-Site"
 	// triedSiteHeaderName tells which site may have created them, for URLs behind which a load balancer selects the site.
-	triedSiteHeaderName      = "Serafin-Tried-Site"
-	maxUnresolvedWriteCount  = 10_000
-	maxUnresolvedCreateCount = 100_000
+	triedSiteHeaderName = "Serafin-Tried-Site"
+	// strictForwardingHeaderName tells a site not to create a key that it may have forwarded, until the other site answers.
+	strictForwardingHeaderName = "Serafin-Strict-Forwarding"
+	maxUnresolvedWriteCount    = 10_000
+	maxUnresolvedCreateCount   = 100_000
 )
 
 type writeID struct{ tenant, path, idempotencyKey string }

@@ -8,7 +8,7 @@
 
 **Fix.** `not_applied_here`, also in a single row, records the other site. The repeat names it in `Serafin-Tried-Site`, which has no effect at that site.
 
-**What remains.** A response that is lost does not show that its rows were forwarded. `StrictAlways` covers that.
+A response that is lost does not show that its rows were forwarded. That was [QH3](lost-response-hides-forwarded-row.md).
 
 **Cost.** A strict client waits for such rows until the other site answers.
 

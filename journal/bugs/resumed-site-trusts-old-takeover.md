@@ -26,7 +26,7 @@ The refusal stays: that group may have accepted the key before it lost its leade
 | Case | Why |
 | --- | --- |
 | The resumed site reaches neither the peer nor the witness, or the witness was paused too. | It sees the same as after the loss of both, when repeats must succeed. |
-| The peer returned, accepted the key and failed again, all unseen by this site. | The witness does not record a return. `strict` covers this case. |
+| The peer returned, accepted the key and failed again, all unseen by this site. | The witness does not record a return. A record would not help: the second failure must free the keys in flight, as a first one after a cut does. The API allows this duplicate. `TestOnlyAStrictRepeatWaitsForASiteThatReturnedUnseen` shows that the feed reports it, and that `strict` prevents it. |
 
 ## Other uses of an absent peer
 

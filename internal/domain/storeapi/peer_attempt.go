@@ -10,4 +10,9 @@ const (
 	UnknownPeerAttempt
 	// StrictPeerAttempt is UnknownPeerAttempt, but a takeover does not end the wait.
 	StrictPeerAttempt
+	// StrictForwardedAttempt is NoPeerAttempt, but counts as StrictPeerAttempt for each key that this site may have forwarded.
+	StrictForwardedAttempt
 )
+
+// NamesPeer reports whether the client itself has sent an attempt to the other site.
+func (a PeerAttempt) NamesPeer() bool { return a == UnknownPeerAttempt || a == StrictPeerAttempt }

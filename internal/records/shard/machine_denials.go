@@ -19,6 +19,11 @@ func (m *machine) isDenied(key ids.CreateKey) bool {
 	return m.deniedKeys[key] || length > 0 && (takeoverPosition == m.header.Protocol.TakeoverPosition || m.header.Protocol.MergesSkippedSteps())
 }
 
+// hasEverDenied is isDenied, but also true after a Takeover has ended the denial.
+func (m *machine) hasEverDenied(key ids.CreateKey) bool {
+	return m.header.HasDenials && (m.deniedKeys[key] || m.storage.Get(makeDenialKey(key)) != nil)
+}
+
 func (m *machine) denyKey(key ids.CreateKey) {
 	if m.deniedKeys == nil {
 		m.deniedKeys = map[ids.CreateKey]bool{}

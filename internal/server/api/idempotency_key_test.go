@@ -33,6 +33,23 @@ func TestPaddedKeyIsRefusedOverHTTP2(t *testing.T) {
 	}
 }
 
+func TestStrictForwardingYieldsToAnAttemptAtTheOtherSite(t *testing.T) {
+	parseValues := func(value, triedSites string) (storeapi.PeerAttempt, error) {
+		c := &call{server: &server{Options: Options{NodeName: "a1"}}}
+		c.exchange = &memoryExchange{header: map[string][]byte{strictForwardingHeaderName: []byte(value), triedSiteHeaderName: []byte(triedSites)}}
+		return c.parsePeerAttempt()
+	}
+	for values, expected := range map[[2]string]storeapi.PeerAttempt{
+		{"true", "a;strict"}: storeapi.StrictForwardedAttempt, {"false", "a;strict"}: storeapi.NoPeerAttempt, {"true", "b;strict"}: storeapi.StrictPeerAttempt,
+	} {
+		actual, err := parseValues(values[0], values[1])
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, values)
+	}
+	_, err := parseValues("yes", "a;strict")
+	require.True(t, problem.HasCode(err, problem.InvalidRequest))
+}
+
 func TestTriedSiteCountsOnlyAtTheOtherSite(t *testing.T) {
 	parseValue := func(value string) (storeapi.PeerAttempt, error) {
 		c := &call{server: &server{Options: Options{NodeName: "a1"}}}

@@ -10,15 +10,29 @@ import (
 )
 
 const (
-	otherSiteHeaderName = "Serafin-Tried-Other-Site"
-	triedSiteHeaderName = "Serafin-Tried-Site"
-	rowsHeaderName      = "Serafin-Rows"
+	otherSiteHeaderName        = "Serafin-Tried-Other-Site"
+	triedSiteHeaderName        = "Serafin-Tried-Site"
+	strictForwardingHeaderName = "Serafin-Strict-Forwarding"
+	rowsHeaderName             = "Serafin-Rows"
 )
 
 var peerAttemptsByValue = map[string]storeapi.PeerAttempt{"false": storeapi.NoPeerAttempt, "true": storeapi.UnknownPeerAttempt, "strict": storeapi.StrictPeerAttempt}
 
 // parsePeerAttempt returns what the request states about earlier attempts at the site that is not this node's.
 func (c *call) parsePeerAttempt() (storeapi.PeerAttempt, error) {
+	attempt, err := c.parseTriedSiteHeaders()
+	valueCount, value := c.exchange.CountHeaders(strictForwardingHeaderName), string(c.exchange.GetHeader(strictForwardingHeaderName))
+	switch {
+	case err != nil || valueCount == 0:
+	case valueCount > 1 || value != "true" && value != "false":
+		err = problem.Errorf(problem.InvalidRequest, "header %s occurs %d times, first as %.80q; expected true or false, once", strictForwardingHeaderName, valueCount, value)
+	case value == "true" && attempt == storeapi.NoPeerAttempt:
+		attempt = storeapi.StrictForwardedAttempt
+	}
+	return attempt, err
+}
+
+func (c *call) parseTriedSiteHeaders() (storeapi.PeerAttempt, error) {
 	attempt, err := parseOtherSiteHeader(c.exchange)
 	valueCount := c.exchange.CountHeaders(triedSiteHeaderName)
 	if err != nil || valueCount == 0 {

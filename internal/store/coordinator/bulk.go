@@ -135,7 +135,7 @@ func (s *BulkSender) sendRows(ctx context.Context, tenant ids.Tenant, bulk store
 // If row 0 exists, it clears bulk.QuotaDetail, because the other rows add no file.
 func (s *BulkSender) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk *storeapi.BulkSend, pins pinResult, emit func([]storeapi.RowResult) error) (ids.Site, error) {
 	request, isSelected := bulk.GetRow(0), bulk.IsRowSelected(0)
-	key := s.envelopes.newCreateKey(tenant, request, 0).WithOrigin(s.envelopes.selectOrigin(bulk.PeerAttempt != storeapi.NoPeerAttempt))
+	key := s.envelopes.newCreateKey(tenant, request, 0).WithOrigin(s.envelopes.selectOrigin(bulk.PeerAttempt.NamesPeer()))
 	batch := &rowBatch{shard: s.getShard(key), rowIndexes: []int{0}, operations: []*shard.Operation{newRowOperation(key, request, pins, bulk)}, size: request.SizeVT()}
 	if !isSelected {
 		batch.operations[0].Kind = shard.OperationKind_OPERATION_KIND_FIND_CREATE
@@ -160,7 +160,7 @@ func (s *BulkSender) sendFirstRow(ctx context.Context, tenant ids.Tenant, bulk *
 		err = emit([]storeapi.RowResult{first})
 	}
 	// The answer for a purged row 0 names no origin.
-	return s.envelopes.selectOrigin(bulk.PeerAttempt != storeapi.NoPeerAttempt || first.Err != nil || first.Receipt.EnvelopeID.Origin != s.site), err
+	return s.envelopes.selectOrigin(bulk.PeerAttempt.NamesPeer() || first.Err != nil || first.Receipt.EnvelopeID.Origin != s.site), err
 }
 
 // batchRows groups the selected rows after row 0 by shard.
