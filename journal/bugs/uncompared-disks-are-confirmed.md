@@ -21,6 +21,10 @@ so no reachable process has the disk counters of site b. After the heal, the lis
 **Tests.** `TestRestoredSiteWithUncomparedDisksClaimsNoCompleteness` has equal logs and an outdated log, each followed by a rolling restart and the witness's return.
 `TestRestartWithUncomparedDisksNeedsNoOperator` has a kill and a power loss in place of the restore. The model has the scenario `copied before a cut` and the mutation `uncompared-disk-is-trusted`. It lacks causes 2 and 3.
 
+**Review.** A developer who had not written the fix, a model, removed each of its four conditions in turn. The first test failed for three of them in one run, and for the wait for the quarantine, which is a race, in 3 of 7 runs.
+The test checked only `complete`. It now also requires 503 for the lost envelope, and that only `--confirm-data-loss` ends the wait, with a report.
+The model narrows the first rule only in its scenario with exact proofs, where it then trusts more than the product does, so that hides no loss.
+
 **Cost.** After a reboot of a site while the witness is down and the other site has lost its counters, lists are incomplete and unknown ids answer 503. Signing and creates go on.
 The witness's return ends the wait. If the witness has lost its disk too, `site recover --confirm-data-loss` does. If the whole site restarts again during the wait, old envelopes answer 503 until the witness returns.
 

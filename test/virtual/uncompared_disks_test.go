@@ -1,12 +1,14 @@
 package virtual
 
 import (
+	"io"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/client"
+	"serafin.example/store/internal/cli/admin"
 	"serafin.example/store/test/scenario"
 )
 
@@ -46,11 +48,12 @@ func TestRestoredSiteWithUncomparedDisksClaimsNoCompleteness(t *testing.T) {
 					time.Sleep(90 * time.Second)
 				}
 				s.InjectFaults("cut b witness", "cut a b")
-				s.CreateEnvelope("b")
+				lostID := s.CreateEnvelope("b")
 				s.ViewEnvelope("a", keptID)
 				s.InjectFaults("restore b")
 				startWithUncomparedDisks(s, keptID)
 				requireListCompleteness(t, s, false, "without the witness")
+				s.RequireUnavailable("b", lostID)
 
 				for _, node := range []string{"b1", "b2", "b3"} {
 					s.InjectFaults("kill "+node, "start "+node)
@@ -63,6 +66,16 @@ func TestRestoredSiteWithUncomparedDisksClaimsNoCompleteness(t *testing.T) {
 				time.Sleep(30 * time.Second)
 				s.ViewEnvelope("b", keptID)
 				requireListCompleteness(t, s, false, "with the witness")
+				for _, site := range bothSites {
+					s.RequireUnavailable(site, lostID)
+				}
+
+				operator := admin.SiteOperator{Client: s.GetOperator(), Output: io.Discard, AreDisksNewest: true}
+				require.ErrorContains(t, operator.RecoverSite(t.Context(), "b", false), "add --confirm-data-loss")
+				require.False(t, hasLossFinding(t, s))
+				require.NoError(t, operator.RecoverSite(t.Context(), "b", true))
+				waitForCompleteList(t, s)
+				require.True(t, hasLossFinding(t, s))
 			}, useOneShard)
 		})
 	}
