@@ -51,6 +51,8 @@ The mutations `replaced-voter-is-forgotten`, `lost-disk-is-forgotten`, `request-
 
 The new wait reports a loss in most traces, which ends invariants 5 and 6, and so hid over a dozen older mutations. Those now run in a scenario whose proofs are exact: lost disks pass whenever they had no last copy.
 The mutations that ignore the anchor also ignore it in the proof. The model has the sets only as counts, and omits the site map's own recovery.
+It at first gave a missing voter a complete proof once the operator had given up its disk, and so found an unreported loss (`-walks 5000 -seed 3`). That proof stays pending in the store,
+which reports the loss (`TestGivingUpADeadVoterAfterAnUnobservedRestoreReportsALoss`), and now also in the model.
 
 ## Cost and limits
 

@@ -129,6 +129,16 @@ func TestShardWaitsForAReplacedVoterUntilItReturns(t *testing.T) {
 	}
 }
 
+func TestGivingUpADeadVoterAfterAnUnobservedRestoreReportsALoss(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		created := createWithoutThirdVoter(s, false)
+		s.InjectFaults("kill a1", "restore a2", "restore a4", "restore a5", "heal", "start a2", "start a3", "start a4", "start a5")
+		requireWaitForVoters(t, s, created, "--confirm-newest-disks")
+		require.NoError(t, recoverSiteA(t, s, false, true))
+		require.True(t, hasLossFinding(t, s))
+	}, useSpareNodes)
+}
+
 // Shard 0 is on a1, a2 and a4, and the site map keeps its majority without the last two.
 func TestDecommissionKeepsTheOnlyDisksOfAnEnvelope(t *testing.T) {
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {

@@ -33,6 +33,20 @@ func TestOlderSourceIsMergedOnlyAfterAFormerVoterHasReturned(t *testing.T) {
 	require.Len(t, w.sites[ids.SiteB].envelopes[0].chain, 2)
 }
 
+func TestGivingUpAMissingVoterBesideUnrefutedDisksReportsALoss(t *testing.T) {
+	w := copiedBeforeCut.NewInitialState()
+	for _, next := range []action{
+		{actionInjectFault, ids.SiteB, uint8(faultTwoDisksOld)}, {actionWaiveDisk, ids.SiteB, 0},
+		{actionCompare, ids.SiteB, isPeerSilent | isWitnessSilent | isStopUnobserved | areMachinesRebooted}, {actionCompare, ids.SiteB, areCountersUnknown | areMachinesRebooted},
+		{actionCommitDecision, ids.SiteB, 0}, {actionRequestRecovery, ids.SiteB, 0}, {actionHeal, ids.SiteA, 0},
+	} {
+		require.Contains(t, w.listActions(nil), next)
+		w.applyAction(next)
+		require.NoError(t, w.violation)
+	}
+	require.True(t, w.isLossReported)
+}
+
 // forgottenConfirmation ends once site a has shown a step of site b, forgotten it in a restore, and been confirmed.
 var forgottenConfirmation = []action{
 	{actionCreate, ids.SiteB, 0}, {actionDetach, ids.SiteA, 0}, {actionIngest, ids.SiteA, 0}, {actionBackUp, ids.SiteA, 0},

@@ -188,6 +188,7 @@ func (w *world) requestRecovery(s *site) {
 		w.majorFaultCount++
 		return
 	}
+	s.formerVoters.isMissingDiskGivenUp = s.formerVoters.isMissingDiskGivenUp || s.missingDisk != nil
 	s.missingDisk, s.awaitsDisk, s.isVoterReplaced = nil, false, false
 	w.forgetDestroyedSteps()
 }

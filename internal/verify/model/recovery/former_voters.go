@@ -22,6 +22,8 @@ type formerVoters struct {
 	// unprovenCount counts those that have lost a disk which no anchor covers. isRestoreUnobserved means that no counter shows that.
 	unprovenCount       int
 	isRestoreUnobserved bool
+	// isMissingDiskGivenUp means that an operator has confirmed its loss. Its node stays down, and gives no proof.
+	isMissingDiskGivenUp bool
 }
 
 // loseDisks records that count voters have lost their disks, or run on old copies.
@@ -60,7 +62,7 @@ func (w *world) findRequiredConfirmation(s *site) failover.OperatorConfirmation 
 		// A source stands for all copies of its steps, so the other node of its quorum has none.
 		proofs[0] = failover.ProofDiskLost
 	}
-	if s.missingDisk != nil {
+	if s.missingDisk != nil || s.formerVoters.isMissingDiskGivenUp {
 		proofs[len(proofs)-1] = failover.ProofPending
 	}
 	return failover.DecideRequiredConfirmation(proofs, modelQuorumSize)
