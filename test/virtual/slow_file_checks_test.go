@@ -104,16 +104,37 @@ func requireReadOfSlowFiles(t *testing.T, fileSize int) {
 	}, useOneShard)
 }
 
+// repeatUntilReceipt pauses between the attempts for longer than a pin is cached.
+func repeatUntilReceipt(t *testing.T, s *scenario.Scenario, site string, attempt scenario.AttemptFunc) {
+	startTime := time.Now()
+	for answer := s.SendOnce(site, attempt); !answer.IsSuccess(); answer = s.SendOnce(site, attempt) {
+		require.Less(t, time.Since(startTime), 2*time.Minute, "the write has no receipt: %s", answer)
+		time.Sleep(10 * time.Second)
+	}
+}
+
 func TestRepeatsOfAForwardedSignatureReuseTheCheckOfItsStoredFiles(t *testing.T) {
-	knownbug.ExpectFailure(t, "PU1", "the signature has no receipt")
+	knownbug.ExpectFailure(t, "PU1", "the write has no receipt")
 	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
 		envelopeID, create := createEnvelopeWithSlowFiles(t, s, 60<<10)
 		signature := s.Recorder.NewRequest(client.StepSign)
 		signature.PartyID, signature.Files = create.Parties[0].ID, create.Files[:99]
-		attempt, startTime := s.NewWrite(envelopeID, signature), time.Now()
-		for answer := s.SendOnce("b", attempt); !answer.IsSuccess(); answer = s.SendOnce("b", attempt) {
-			require.Less(t, time.Since(startTime), 2*time.Minute, "the signature has no receipt: %s", answer)
-			time.Sleep(10 * time.Second)
-		}
+		repeatUntilReceipt(t, s, "b", s.NewWrite(envelopeID, signature))
 	}, useOneShard)
+}
+
+func TestRepeatsOfACreateReuseTheCheckOfItsStoredFiles(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		create := s.Recorder.NewRequest(client.StepCreate)
+		create.Parties = workload.NewParties(2)
+		for range 100 {
+			create.Files = append(create.Files, history.NewFile(60<<10))
+		}
+		s.SendConcurrently("a", len(create.Files), func(index int) scenario.AttemptFunc { return s.NewUpload(create.Files[index]) })
+		time.Sleep(time.Minute)
+		for _, site := range history.Sites {
+			require.NoError(t, s.Virtual.SetPackReadDuration(site, 40*time.Millisecond))
+		}
+		repeatUntilReceipt(t, s, "a", s.NewWrite("", create))
+	}, useOneShard, scenario.WithoutCleanup)
 }

@@ -70,7 +70,7 @@ func (e *operationEvaluator) transferFilesBeforeAppend(o *operation, target *his
 		e.environment.PushFiles(owed, done)
 	}
 	if len(referenced) > 0 {
-		e.confirmReferences(referenced, done)
+		e.confirmReferences(referenced, o.selectCheckID(referenced), done)
 	}
 	return false
 }
@@ -104,7 +104,7 @@ func (s *operationScheduler) resumeExpiredPushWaiters() {
 }
 
 // confirmReferences calls done with the first answer, which comes from this site if files are recent uploads.
-func (e *operationEvaluator) confirmReferences(files []ids.FileInfo, done func(error)) {
+func (e *operationEvaluator) confirmReferences(files []ids.FileInfo, checkID ids.Check, done func(error)) {
 	isFinished := false
 	finish := func(err error) {
 		if !isFinished && !e.isStopped {
@@ -114,7 +114,8 @@ func (e *operationEvaluator) confirmReferences(files []ids.FileInfo, done func(e
 	}
 	e.environment.FindConfirmedUploads(files, func() { finish(nil) })
 	// The peer probably has these files, and fetches only those that it lacks.
-	e.peer.callPeer(&Call{Express: &Express{Files: newFileReferences(files, false), FetchesImmediately: true}}, func(_ *Reply, err error) { finish(err) })
+	request := &Express{Files: newFileReferences(files, false), FetchesImmediately: true, CheckId: uint64(checkID)}
+	e.peer.callPeer(&Call{Express: request}, func(_ *Reply, err error) { finish(err) })
 }
 
 // findReferencesToConfirm returns the files that the request has not sent to the peer, if they are large or may be owed.

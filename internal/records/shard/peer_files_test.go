@@ -25,7 +25,7 @@ func TestPeerFetchesANamedFileWithoutWaitingForItsArrival(t *testing.T) {
 	recorder := &expectationRecorder{Environment: peer.environment}
 	peer.environment = recorder
 	var results []error
-	home.evaluator.confirmReferences([]ids.FileInfo{{Size: 1}}, func(err error) { results = append(results, err) })
+	home.evaluator.confirmReferences([]ids.FileInfo{{Size: 1}}, ids.AnonymousCheck, func(err error) { results = append(results, err) })
 	pair.runEvents()
 	require.Equal(t, []error{nil}, results)
 	require.Equal(t, []bool{false}, recorder.expectations)

@@ -67,6 +67,15 @@ func (x *expressReplicator) ensureCheckedFiles(files []ids.FileInfo, request *Ex
 
 func isLargeFile(file ids.FileInfo) bool { return file.Size > MaxGatedSize }
 
+// selectCheckID lets the repeats of a write rely on its check of many small files. A check of a large file is anonymous,
+// so that the rows of a bulk send can rely on one.
+func (o *operation) selectCheckID(files []ids.FileInfo) ids.Check {
+	if o.Kind != OperationKind_OPERATION_KIND_WRITE || o.Request.GetIsBulk() || slices.ContainsFunc(files, isLargeFile) {
+		return ids.AnonymousCheck
+	}
+	return o.Request.ComputeCheckID(o.key)
+}
+
 // awaitPeerCheck returns false if it has suspended the operation.
 func (c *fileChecks) awaitPeerCheck(e *operationEvaluator, o *operation, key ids.EnvelopeKey, steps []historyStep) bool {
 	// The home of a forwarded signature has read the files before the append.
