@@ -1,4 +1,4 @@
-# QH2: parallel signers who each replaced their own shown copy both succeeded
+# QH2, QD1, QD2: parallel signers who each replaced their own shown copy both succeeded
 
 **Found by** a model, by reading the fixes of [shown copies](shown-copy-blocks-signed-version.md). Another model reproduced it in virtual time. The rules of release 0.3 have it too.
 
@@ -10,7 +10,10 @@ The same happened if only one of them named a copy, and the other the original.
 **Fix,** from cluster version 6. If `replaces` names a shown copy that has not had the file's name, the copy stands for the version that this name had when the copy was first attached.
 The step gets 409 if the name has had a new file since, and otherwise also replaces the earlier files of the name.
 
-**Tests.** `TestOneOfTwoSignersOfShownCopiesWins` and `TestShownCopyIsStaleOnceItsDocumentHasChanged` fail without the fix. `TestDocumentsThatShareANameAreReplacedSeparately` guards its limits.
+An independent tester of that fix, a model, got both signatures through again on processes: after a view had refreshed its copy with `replaces` (QD1), and after the first signature had attached the copy as evidence (QD2).
+One flag had meant both "counts as new when it is signed" and "is a copy of another document", and either step cleared it. Content now stays a copy from its first view until it gets a name of the create, and so does a view's successor of a copy.
+
+**Tests.** `TestShownCopyStaysACopyAfterARefreshOrAsEvidence`, `TestOneOfTwoSignersOfShownCopiesWins` and `TestShownCopyIsStaleOnceItsDocumentHasChanged` fail without the fix. `TestDocumentsThatShareANameAreReplacedSeparately` guards its limits.
 The history checker lacks the rule, because its workload never names a shown copy.
 
 **Cost.** Parties who sign separate copies on purpose need separate names for the results.

@@ -32,6 +32,7 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, requestsByVersion
 	versions.contentsByName, versions.isNameGuarded = map[string][]ids.Hash{}, map[string]bool{}
 	versions.documentNames, versions.isInitialName, versions.isShownCopy = map[ids.Hash][]string{}, map[string]bool{}, map[ids.Hash]bool{}
 	versions.hasOnlyLaterNames, versions.firstStepVersions, versions.newestByName = map[ids.Hash]bool{}, map[ids.Hash]uint32{}, map[string]replacement{}
+	versions.beganAsCopy = map[ids.Hash]bool{}
 	// The result must not depend on which of the requests the caller has stripped.
 	for stepVersion, request := range requestsByVersion {
 		versions.applyFiles(request.StripText(), stepVersion)
@@ -83,6 +84,8 @@ type fileVersions struct {
 	isInitialName map[string]bool
 	// isShownCopy is true for content that only views have attached, under other names than the initial ones, and that no file has replaced by its precondition.
 	isShownCopy map[ids.Hash]bool
+	// beganAsCopy is true for content that a view has first attached, as no successor of a document, and that has had no initial name.
+	beganAsCopy map[ids.Hash]bool
 	// hasOnlyLaterNames is true for content that has had no initial name, and no part in a precondition that changes a version.
 	hasOnlyLaterNames map[ids.Hash]bool
 	// firstStepVersions has the step that first attached each content. A copy lacks the signatures of all later steps.
@@ -166,7 +169,7 @@ func (v fileVersions) replaceEarlierFiles(by replacement) {
 // stands for the version that this name had when the copy was first attached. It is false below cluster version 6.
 func (v fileVersions) namesCopy(file *File) bool {
 	hash := toHash(file.Replaces)
-	return v.isShownCopy[hash] && file.Name != "" && !slices.Contains(v.contentsByName[file.Name], hash)
+	return v.beganAsCopy[hash] && file.Name != "" && !slices.Contains(v.contentsByName[file.Name], hash)
 }
 
 // isNewDocument reports whether the known content of file counts as new. That of a shown copy does when it is attached as a
@@ -187,6 +190,11 @@ func (v fileVersions) recordShownCopies(request *Request, stepVersion uint32) {
 		hash := toHash(file.Sha256)
 		isShownCopy, isKnown := v.isShownCopy[hash]
 		v.isShownCopy[hash] = (isShownCopy || !isKnown) && !v.isDocument(request, file)
+		beganAsCopy, isKnown := v.beganAsCopy[hash]
+		if !isKnown {
+			beganAsCopy = request.Type == StepType_STEP_TYPE_VIEW && (!file.changesVersion() || v.beganAsCopy[toHash(file.Replaces)])
+		}
+		v.beganAsCopy[hash] = beganAsCopy && !v.isInitialName[file.Name]
 		hasOnlyLaterNames, isKnown := v.hasOnlyLaterNames[hash]
 		v.hasOnlyLaterNames[hash] = (hasOnlyLaterNames || !isKnown) && stepVersion > 1 && !v.isInitialName[file.Name] && !file.changesVersion()
 	}

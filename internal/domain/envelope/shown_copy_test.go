@@ -162,3 +162,31 @@ func TestDocumentsThatShareANameAreReplacedSeparately(t *testing.T) {
 		require.Nil(t, e.CheckReplacedFiles(request, NewLimits(clusterversion.CorrectedRules), e.iterateFiles), name)
 	}
 }
+
+func TestShownCopyStaysACopyAfterARefreshOrAsEvidence(t *testing.T) {
+	newView := func(files ...*File) *Request { return &Request{Type: typeView, PartyId: "p2", Files: files} }
+	newSignature := func(files ...*File) *Request { return &Request{Type: typeSign, PartyId: "p1", Files: files} }
+	shown, signedOriginal, signedCopy := newFileVersion("shown", 4, 0), newFileVersion("lease", 5, 1), newFileVersion("lease", 9, 4)
+	refreshes := []*Request{newView(newFileVersion("shown", 3, 0)), newView(newFileVersion("shown", 4, 3))}
+	for name, test := range map[string]struct {
+		views      []*Request
+		first      *Request
+		secondFile *File
+	}{
+		"refreshed":              {refreshes, newSignature(signedOriginal), signedCopy},
+		"refreshed, copy first":  {refreshes, newSignature(signedCopy), signedOriginal},
+		"evidence":               {[]*Request{newView(shown)}, newSignature(signedOriginal, shown), signedCopy},
+		"checked evidence":       {[]*Request{newView(shown)}, newSignature(signedOriginal, newFileVersion("shown", 4, 4)), signedCopy},
+		"evidence of a new name": {[]*Request{newView(shown)}, newSignature(signedOriginal, newFileVersion("evidence", 4, 0)), signedCopy},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e, limits := newLeaseEnvelope(t), NewLimits(clusterversion.CorrectedRules)
+			for _, step := range append(slices.Clone(test.views), test.first) {
+				require.Nil(t, e.CheckReplacedFiles(step, limits, e.iterateFiles))
+				e.steps = append(e.steps, &Step{Version: uint32(len(e.steps) + 1), Request: step})
+			}
+			require.ErrorContains(t, e.CheckReplacedFiles(newSignature(test.secondFile), limits, e.iterateFiles), `already replaced by "lease"`)
+			require.Nil(t, e.CheckReplacedFiles(newSignature(newFileVersion("lease", 8, test.first.Files[0].Sha256[0])), limits, e.iterateFiles))
+		})
+	}
+}
