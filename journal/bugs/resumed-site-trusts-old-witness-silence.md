@@ -11,5 +11,7 @@
 **Test.** `TestKeyInDoubtNeedsAProbeOfThePeerWhileTheWitnessIsSilent` fails without the fix. The finder's script passes.
 
 **Cost.** After the loss of both the other site and the witness, a marked repeat or an import waits for up to two probes of 750 ms.
+An independent tester, a model, found that a resumed bulk send pays that for each batch (QB1): 3,000 rows took 13.5 s, against 1.8 s in release 0.3. No row failed.
+One probe after the request's arrival would do for all its rows, but the shard does not know that time. That was not built.
 
 **What remains.** A running group that does not answer the probe in time counts as absent, even if the witness has just returned. Otherwise repeats would fail after the loss of both.

@@ -1,6 +1,6 @@
-# QA1: a node with a spooled audit record crashed at its start during an outage
+# QA1, QB3: a node with a spooled audit record crashed at its start during an outage
 
-**Found by** an independent tester who checked recorded histories, a model. It is a bug of the [freshness rounds](../freshness-rounds.md); release 0.3 does not have it.
+**Found by** two independent testers, models, each in a recorded history under random faults. It is a bug of the [freshness rounds](../freshness-rounds.md); release 0.3 does not have it.
 
 **How it showed.** With site b down, an operator's command left its record in the audit spool. The node then panicked about 2 s into 7 of 8 restarts beside a slow neighbor, and into 1 of 8 on busy cores.
 
