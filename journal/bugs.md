@@ -1,10 +1,10 @@
 # Bugs
 
 One row per id. A bug counts as open while any part of it is, and then has a test that is expected to fail.
-G ids are bugs of `d58896e5` that independent testers found before the work on release 0.4. HA, HB, HC, HE, HF, HL, HM, HN, HP, HQ and HR ids, and all J and P ids, were found during that work, some of them in its own fixes.
+G ids are bugs of `d58896e5` that independent testers found before the work on release 0.4. HA, HB, HC, HE, HF, HL, HM, HN, HP, HQ and HR ids, and all J, P and Q ids, were found during that work, some of them in its own fixes.
 Z ids are bugs of `04f48ff`. K and N ids are bugs of `05315de`, U ids those of the unreleased recovery code, and T ids gaps in the checks. CI ids were found by the test suite.
 Each other prefix stands for one [tester](independent-tests.md) or one piece of work, which the entry names. All finders are models.
-CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature and a rate. TP3 is the [cost](bugs/recover-replaces-replica-at-version-1.md) of the fix of TK2, JP6 a [cost](bugs/time-after-suspension.md) of that of LE2, and PT4 a [cost](bugs/resumed-site-trusts-old-takeover.md) of that of PA2.
+CC1 and SF1 are one bug, found twice, and so are QA1 and QB3. K22 and K41 are no bugs: a missing feature and a rate. TP3 is the [cost](bugs/recover-replaces-replica-at-version-1.md) of the fix of TK2, JP6 a [cost](bugs/time-after-suspension.md) of that of LE2, PT4 a [cost](bugs/resumed-site-trusts-old-takeover.md) of that of PA2, and QB1 a [cost](bugs/resumed-site-trusts-old-witness-silence.md) of that of PT1.
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
@@ -821,13 +821,13 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | PB6 | fixed | `TestPromotionDuringAPurgeDoesNotReviveTheFile` | [fetch-revives-purged-file](bugs/fetch-revives-purged-file.md) |
 | PB7 | fixed | `TestReadDuringAPurgeReportsNoLostFile` | [fetch-revives-purged-file](bugs/fetch-revives-purged-file.md) |
 | PB8 | fixed | `TestFetchProvesAFileOnlyIfItStillExists` | [fetch-revives-purged-file](bugs/fetch-revives-purged-file.md) |
-| PK1 | open | `TestDiskReplacementDoesNotRenewTheGracePeriodOfAPurgedFile` | [repair-renews-grace-period](bugs/repair-renews-grace-period.md) |
+| PK1 | fixed | `TestDiskReplacementDoesNotRenewTheGracePeriodOfAPurgedFile`, `TestRepairedCopyKeepsItsGracePeriodOnlyIfItMayHideAnUpload` | [repair-renews-grace-period](bugs/repair-renews-grace-period.md) |
 | PB9 | fixed | `TestMergeRestoresStepsWhoseFilesAreOnlyInTheArchive` | [merge-ignores-archive](bugs/merge-ignores-archive.md) |
 | PD6 | fixed | `TestRepeatsOfAWriteSucceedHoweverLongItsFilesTakeToCheck` | [slow-files-are-never-signed](bugs/slow-files-are-never-signed.md) |
 | PM1 | fixed | `TestFailedAnchorIsNotTrustedUntilItIsChecked` | [failed-stamp-is-overwritten](bugs/failed-stamp-is-overwritten.md) |
 | PM2 | fixed | `TestDeleteDuringAnEarlierBatchOfAHandoffStaysInEffect` | [handoff-uses-old-proof](bugs/handoff-uses-old-proof.md) |
 | PM3 | fixed | `TestSuspensionDoesNotEndTheGracePeriodOfTheCleanupTracker` | [cleanup-tracker-interruptions](bugs/cleanup-tracker-interruptions.md) |
-| PM4 | open | `TestFrequentRestartsDoNotHoldBackTheErasureReport` | [cleanup-tracker-interruptions](bugs/cleanup-tracker-interruptions.md) |
+| PM4 | fixed | `TestFrequentRestartsDoNotHoldBackTheErasureReport`, `TestResumedTrackerAwaitsTheStoreClockAndFurtherRounds` | [cleanup-tracker-interruptions](bugs/cleanup-tracker-interruptions.md) |
 | PA2 | fixed | `TestResumedSiteCreatesNoKeyInDoubtUnderItsOldTakeover`, `TestTakeoverFreesNoKeyWhileThePeerRunsAgain`, `TestKeyInDoubtNeedsAnAnswerOfTheWitnessThatFollowsItsArrival`, `TestKeyInDoubtIsFreeOnlyIfTheAbsentGroupCannotHaveAcceptedIt` | [resumed-site-trusts-old-takeover](bugs/resumed-site-trusts-old-takeover.md) |
 | PL1 | fixed | `TestRestoredSiteWithUncomparedDisksClaimsNoCompleteness`, `TestRestartWithUncomparedDisksNeedsNoOperator` | [uncompared-disks-are-confirmed](bugs/uncompared-disks-are-confirmed.md) |
 | PN2 | fixed | `TestHTTP2DiscardsASteadyBodyButNoTrickle` | [early-refusal-over-http2](bugs/early-refusal-over-http2.md) |
@@ -850,25 +850,40 @@ CC1 and SF1 are one bug, found twice. K22 and K41 are no bugs: a missing feature
 | PR3 | fixed | `TestOnePauseOfAnyLengthIsNoRepeatedDelay` | [pause-counts-as-saturation](bugs/pause-counts-as-saturation.md) |
 | PO4 | fixed | `TestSignatureReadsASlowFileOnceAtEachSite` | [slow-files-are-never-signed](bugs/slow-files-are-never-signed.md) |
 | PM5 | fixed | `TestCorruptCopiesAreBypassedAndRepaired` | [request-joins-outdated-fetch](bugs/request-joins-outdated-fetch.md) |
-| PL2 | open | `TestMergeOfAnOlderSourceKeepsTheHoldForADownNode` | [older-source-ends-hold](bugs/older-source-ends-hold.md) |
+| PL2 | fixed | `TestOlderReplicaRestoresNoPrivateEnvelopeWhileAFormerVoterIsAwaited`, `TestOlderSourceIsMergedOnlyAfterAFormerVoterHasReturned` | [older-source-ends-hold](bugs/older-source-ends-hold.md) |
 | PR1 | fixed | `TestRandomRestartsKeepAWitnessOutvoted` | [restart-forgets-outvoted-witness](bugs/restart-forgets-outvoted-witness.md) |
 | PR2 | fixed | `TestRandomClockFaultDuringAnIsolationHidesNoDeadline` | [isolated-site-adopts-suspended-time](bugs/isolated-site-adopts-suspended-time.md) |
 | PR4 | fixed | `TestRandomSlewOfOneNodeMovesNoAgreedTime`, `TestSiteWithMoreRunningClocksDoesNotSlewTheOtherSite` | [one-slewed-node-dates-steps](bugs/one-slewed-node-dates-steps.md) |
 | PO3 | fixed | `TestOutsideRoundAlsoCatchesUpWithAQuorumOfTheSite`, `TestForwardedStepWaitsForTheClocksOfItsOwnSite`, `TestRandomSuspensionOfAMinorityOfEachSiteConfirmsNoTime` | [suspension-at-both-sites](bugs/suspension-at-both-sites.md) |
-| PS1 | open | `TestForkWithAnArchivedBranchReportsNoLostFile` | [archived-branch-reported-lost](bugs/archived-branch-reported-lost.md) |
+| PS1 | fixed | `TestForkWithAnArchivedBranchReportsNoLostFile` | [archived-branch-reported-lost](bugs/archived-branch-reported-lost.md) |
 | PS2 | fixed | `TestRestoreOfTheFilesAloneMakesAPurgePendingAgain`, `TestOpenReportsARestoreFromBeforeAnErasureUntilOnRestoreSucceeds` | [erasure-status-after-restore-of-files](bugs/erasure-status-after-restore-of-files.md) |
 | PS3 | fixed | `TestOldestPurgeTimeConfirmsNoErasureWhileAPurgeMayBeUnreported` | [erasure-status-after-restore-of-files](bugs/erasure-status-after-restore-of-files.md) |
 | PS4 | fixed | `TestKillLeavesNoSearchTimeAheadOfTheStoreClock`, `TestRepairAfterAClockSetbackFollowsTheStoredSearch` | [search-time-ahead-of-store-clock](bugs/search-time-ahead-of-store-clock.md) |
 | PS5 | fixed | `TestEvictionOfAPromotedCopyIsNoDeleteOfALateCopy` | [eviction-withdraws-erasure-watermark](bugs/eviction-withdraws-erasure-watermark.md) |
-| PV1 | open | `TestReferencesBulkSendsAndPurgesRaceEviction` | [slow-node-fetch-timeout](bugs/slow-node-fetch-timeout.md) |
+| PV1 | fixed | `TestCreateAtADelayedNodeOutlastsThePromotionOfItsFile`, `TestFetchOfSmallFileIsProgress` | [slow-node-fetch-timeout](bugs/slow-node-fetch-timeout.md) |
 | PV2 | fixed | `TestFetchWithACanceledContextReturnsAnErrorForEachFile`, `TestAcceptedLossesAllowInSyncAfterArchiveAfterIsRaised` | [canceled-fetch-panics](bugs/canceled-fetch-panics.md) |
 | PU5 | open | `TestRunningClocksOfBothSitesCorrectASuspensionOfTwoNodesAndTheWitness` | [suspension-of-two-nodes-and-the-witness](bugs/suspension-of-two-nodes-and-the-witness.md) |
 | PU4 | open | `TestSuspensionOfThreeOfFiveNodesAndTheWitnessBackdatesNoStep` | [suspension-of-three-of-five-nodes-and-the-witness](bugs/suspension-of-three-of-five-nodes-and-the-witness.md) |
-| PU1 | open | `TestRepeatsOfAForwardedSignatureReuseTheCheckOfItsStoredFiles` | [named-slow-files-are-read-again](bugs/named-slow-files-are-read-again.md) |
-| PU2 | open | `TestReadWaitsForSmallFilesBelowTheMinimumReadRate`, `TestReadWaitsForTheCheckOfManySmallFiles` | [slow-small-files-are-never-read](bugs/slow-small-files-are-never-read.md) |
+| PU1 | open | `TestRepeatsOfAForwardedSignatureReuseTheCheckOfItsStoredFiles`, `TestRepeatsOfACreateReuseTheCheckOfItsStoredFiles` | [named-slow-files-are-read-again](bugs/named-slow-files-are-read-again.md) |
+| PU2 | fixed | `TestReadWaitsForSmallFilesBelowTheMinimumReadRate`, `TestReadWaitsForTheCheckOfManySmallFiles` | [slow-small-files-are-never-read](bugs/slow-small-files-are-never-read.md) |
 | PU3 | fixed | `TestExpressCopyFollowsThePushOfLargeFiles` | [signature-waits-for-stalled-push](bugs/signature-waits-for-stalled-push.md) |
 | PT1 | fixed | `TestKeyInDoubtNeedsAProbeOfThePeerWhileTheWitnessIsSilent` | [resumed-site-trusts-old-witness-silence](bugs/resumed-site-trusts-old-witness-silence.md) |
-| PT2 | open | `TestLateRenewalKeepsHoldReleasedBesideAConcurrentPlacement` | [late-renewal-beside-another-hold](bugs/late-renewal-beside-another-hold.md) |
+| PT2 | fixed | `TestLateRenewalKeepsHoldReleasedBesideAConcurrentPlacement`, `TestLateRenewalFailsAfterAReleaseThatOverlapsAnotherPlacement`, `TestLatePlacementDoesNotOutlastAReleaseWithAConcurrentChange` | [late-renewal-beside-another-hold](bugs/late-renewal-beside-another-hold.md) |
 | PT3 | fixed | `TestFeedHasMoreOnlyForTheTenantOfAnExpressCopy` | [feed-of-idle-tenant-in-a-catch-up](bugs/feed-of-idle-tenant-in-a-catch-up.md) |
-| PW1 | open | `TestGrowingAndShrinkingFailsNoRequest` | [single-failures-of-fetches](bugs/single-failures-of-fetches.md) |
-| PW2 | open | `TestOlderFlightIsNoProofOfAbsence` | [single-failures-of-fetches](bugs/single-failures-of-fetches.md) |
+| PW1 | fixed | `TestForwardedSignatureThatRacesTheCleanupOfItsFileReportsNoLoss` | [single-failures-of-fetches](bugs/single-failures-of-fetches.md) |
+| PW2 | fixed | `TestOlderFlightIsNoProofOfAbsence`, `TestFetchSucceedsIfItsRenewalOutlastsTheQueryTimeout` | [single-failures-of-fetches](bugs/single-failures-of-fetches.md) |
+| QA1 | fixed | `TestNodeWithASpooledAuditRecordStartsInAnOutage` | [start-panics-with-spooled-record](bugs/start-panics-with-spooled-record.md) |
+| QB2 | fixed | `TestFeedMarksNoCreateAsTheDuplicateOfARestoredTombstone` | [both-creates-are-duplicates](bugs/both-creates-are-duplicates.md) |
+| QB3 | fixed | `TestNodeWithASpooledAuditRecordStartsInAnOutage` | [start-panics-with-spooled-record](bugs/start-panics-with-spooled-record.md) |
+| QC1 | fixed | `TestNodeCommandWaitsForOnlyOneOfManySilentNodes` | [node-commands-fail-beside-silent-machine](bugs/node-commands-fail-beside-silent-machine.md) |
+| QD1 | fixed | `TestShownCopyStaysACopyAfterARefreshOrAsEvidence` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QD2 | fixed | `TestShownCopyStaysACopyAfterARefreshOrAsEvidence` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QE1 | fixed | `TestMergeAddsNoStepWhoseBundlesAreDamagedAtBothSites`, `TestMergeTakesTheFilesOfADamagedBundleFromThePeerSite` | [archived-branch-reported-lost](bugs/archived-branch-reported-lost.md) |
+| QE2 | open | `TestTwoDiskReplacementsDoNotRenewTheGracePeriodOfAPurgedFile` | [repair-renews-grace-period](bugs/repair-renews-grace-period.md) |
+| QE3 | fixed | `TestCopyFromARestoredNodeThatIsThenWipedMakesAPurgePendingAgain` | [restored-node-before-poll](bugs/restored-node-before-poll.md) |
+| QF1 | open | `TestPurgeAfterTheLastSearchOfAFetchStaysInEffect`, `TestDeleteBetweenTheProofAndTheWriteOfAHandoffStaysInEffect` | [late-proof-revives-file](bugs/late-proof-revives-file.md) |
+| QH1 | fixed | `TestLatePlacementFailsAfterTheReleaseOfAnInactiveHold` | [release-of-absent-hold-stores-nothing](bugs/release-of-absent-hold-stores-nothing.md) |
+| QH2 | fixed | `TestOneOfTwoSignersOfShownCopiesWins`, `TestShownCopyIsStaleOnceItsDocumentHasChanged` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QH3 | fixed | `TestStrictRepeatAfterALostResponseWaitsOnlyForForwardedRows` | [lost-response-hides-forwarded-row](bugs/lost-response-hides-forwarded-row.md) |
+| QR1 | fixed | `TestWitnessWithAnEarlierQueryExcludesNoGrant` | [seeded-group-trusts-replaced-witness](bugs/seeded-group-trusts-replaced-witness.md) |
+| QR2 | fixed | `TestFirstOfTwoLiveWitnessesAllowsASeededGroupNoTakeover` | [seeded-group-trusts-replaced-witness](bugs/seeded-group-trusts-replaced-witness.md) |

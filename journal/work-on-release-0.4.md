@@ -53,11 +53,8 @@ The fixes of the P ids changed these. Testers reviewed all but the last seven ro
 | The marked test was rewritten with its fix | Those of EE8, JQ5, JP7 and JF1 |
 | Stricter, apart from 90 s of idle time that gives the witness evidence | PL1's test |
 | Four limits rose by the two hops of PO3's fix | `TestRequestsWaitForFewLocalHopsInSeries` |
-| It may fail with PV1's timeout, which can hide another violation in the same run | `TestReferencesBulkSendsAndPurgesRaceEviction` |
 | It failed in 2 of 8 runs under load. It now holds its first batch until the deletes have lasted, since a repair between them is the likely cause. That failure was not reproduced. | `TestDeleteDuringAnEarlierBatchOfAHandoffStaysInEffect` |
 | Since PP1 it makes its backups of release 0.3 before a rolling upgrade. Its assertions are unchanged. | `TestRepositoryOfFirstFormatIsReadAndRaised` |
-| They may fail with the messages of PW1 and PW2 | `TestGrowingAndShrinkingFailsNoRequest`, `TestOlderFlightIsNoProofOfAbsence` |
-| The recovery model applies PL1's rule only to a lost last copy, and its scenario has one fault, because two find PL2 | The recovery model |
 
 The models now have purges and the late abandonment of creates, and the checker has a check of `replaces` that does not copy the product's rule. PC5 has no test on processes; the finder's scripts show it.
 
@@ -81,16 +78,16 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 
 ### Loss or wrong answer
 
-- The seeding of an empty group trusts a replaced witness, which PF10's fix covers elsewhere. A read-only anchor volume can be neither marked nor deleted.
-- A purge and a whole download can fall between a fetch's last check and its confirmation, or within one batch of a handoff. That would give 404 and then 200.
+- A shard that is rebuilt without a live copy at either site, or from a peer that has not answered a second witness, starts with witness query number 0. A read-only anchor volume can be neither marked nor deleted.
+- A delayed first `tenant set --retain` outlasts a later, shorter one, because the two look like concurrent commands.
+- A returning site forwards the repeat of its own abandoned create without a denial, so `Serafin-Strict-Forwarding` does not cover it.
 - A step can be backdated if a majority of its site is suspended together with the outside process that answers first. A site that hears no other location cannot notice its own slew.
-- A repeat with `true` makes a second envelope if the other site has returned and failed again unseen. A lost response hides from the Go client that a row was forwarded.
-- The `DELETE` of an envelope's hold that is not active stores nothing, so it does not stop a delayed first `PUT`.
-- Parallel signers who each name their own shown copy in `replaces` both succeed.
 - A create that is not final at its isolated origin, or over 256 of them in a shard, may keep backup runs incomplete. `backup verify` can print a future time for the last complete run.
 - A prune needs space for its record, and deletes expired records without a lock. A repository of format 1 whose cluster is gone never loses its shared files.
 - Below version 6: a rebuilt site can attach an abandoned location, nodes of release 0.3 pass creates over a new quota, and a chain that reads the two creates of a key at different sites may get no `duplicate_of`.
-- `SelectBundledFiles` counts a damaged manifest for all its files. A node that withdraws its erasure watermark may take the site's before a restored node has lowered that.
+- A restored node does not wait for the lowering of its site's erasure watermark. If no leader gets its call before its disk is lost, the copies that it has spread count as erased until their nodes' next pass.
+- Run: after a site's rebuild, `oldest_purge_at` is the time of the seeding although that site's disks have files of earlier purges. `cursor=now` succeeds during `restore --all`, and its chain then gets old events.
+- `fileArchive.IsAwaited` is false while a node starts, which might bring PF6 back. Twelve restarts did not show it.
 - A node repeats its erasure pass after it deletes or hands off a copy that was fetched after its search, or receives over 8,192 unconfirmed copies between two polls. Steady load of that kind may delay the report.
 - Run once: a download of just over 1 MiB was aborted after its first chunk. A purge during it would explain that.
 
@@ -101,6 +98,9 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 - Run: `TestFloodGets429OnlyWhileAnotherTenantsStepsAreSlow` failed once, with a download of 1.5 s, and then passed 240 times. The cause is unknown.
 - Run once, on saturated cores: a rebuilt site answered 503 `starting` for 22 s, against under 1 s in six other runs.
 - Run: at a load average above 500, seven process tests failed. In two the log shows that a node exited after its disk had stalled for 10 s; the others timed out. All passed without that load.
+- Run once, at a load average of 360: `TestCorruptCopiesAreBypassedAndRepaired` and `TestOperationsSurviveOneFaultPerSite/stalled` timed out.
+- The latency target of the admission predates the outside round, so on busy machines the window may always be at its minimum.
+- Run: the restore of one envelope of 86 to 130 MB gave another tenant 503 for 7 to 11 s. Nodes reached 2.7 GB without a memory limit, and 1.7 GB with one.
 - The growth of a group waits for a node with a lost route. A site whose clocks are over 30 days behind a `cert renew` cannot open connections.
 - While a site awaits its archive, the other may answer 503 instead of 404 for unknown files. After PF3's fix, one forwarded row marks the repeat of all missing rows, which both sites may refuse in a cut.
 - If the second upload of GC13's fix fails in a cut, the command does not send the file again. JU1 may remain for nodes of release 0.2.
@@ -110,6 +110,7 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 | Suspicion | Result |
 | --- | --- |
 | A follower records a detachment in its anchor too late | A leader answers only after a quorum has applied the entry. `TestBothVotersOfAReceiptHaveRecordedTheDetachment` guards that. |
+| A repeat with `true` makes a second envelope if the other site has returned and failed again unseen | Run: it does, as after a cut that a failure follows, so it is a case of AV3. `TestOnlyAStrictRepeatWaitsForASiteThatReturnedUnseen` shows that the feed reports it and that `strict` prevents it. |
 | A stale replica's "declared destroyed" drops the former voters | Only a confirmed leader reports it. |
 | `backup init` misses a key file inside the repository behind a symbolic link | Run: the command fails, because the location is not empty. |
 
