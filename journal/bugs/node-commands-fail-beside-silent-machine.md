@@ -1,4 +1,4 @@
-# QC1: one silent machine made every `serafin node` command fail
+# QC1, QD3: one silent machine made every `serafin node` command fail
 
 **Found by** an independent tester of the runbook, a model. Release 0.3 has it too.
 
@@ -6,10 +6,12 @@
 
 **Cause.** The commands tried the nodes in order for 30 s, and a silent node takes 8 s.
 
-**Fix.** After a timeout, a command asks all nodes that have not timed out for `/healthz`, and continues with the first that answers.
+**Fix.** After a timeout, a command asks all nodes that it has not tried for `/healthz`, and continues with the first that answers. When none does, it starts over.
+
+**What failed.** The first version left out only the nodes that had timed out. An independent tester of that fix, a model, made it alternate between a starting node, whose `/healthz` succeeds, and the silent one after it (QD3).
 
 **Rejected.** Trying every node once before giving up. A site of 40 that is silent would take over five minutes to fail.
 
-**Test.** `TestNodeCommandWaitsForOnlyOneOfManySilentNodes` fails without the fix. The finder's script passes.
+**Test.** `TestNodeCommandWaitsForOnlyOneOfManySilentNodes` fails without the fix. Both finders' scripts pass.
 
-**Cost.** One request to each node after a timeout. The writes of the `archive`, `fork` and `site acknowledge-loss` commands still try every node in order: they take 8 s per silent node, but do not give up.
+**Cost.** After a timeout, one request to each node per attempt. The writes of the `archive`, `fork` and `site acknowledge-loss` commands still try every node in order: they take 8 s per silent node, but do not give up.

@@ -62,8 +62,7 @@ func callSite[T any](ctx context.Context, c *NodeClient, site ids.Site, callNode
 		return nil, fmt.Errorf("the cluster file lists no node of site %s", site)
 	}
 	var reportedErr error
-	// candidateURLs are the nodes that have not timed out.
-	candidateURLs := slices.Clone(urls)
+	untriedURLs, hasTimedOut := slices.Clone(urls), false
 	for deadline := time.Now().Add(retryTimeout); ; {
 		baseURL := urls[c.urlIndex%len(urls)]
 		result, err := callNode(baseURL)
@@ -75,10 +74,18 @@ func callSite[T any](ctx context.Context, c *NodeClient, site ids.Site, callNode
 			return nil, fmt.Errorf("no node of site %s completed the request within %s: %w", site, retryTimeout, reportedErr)
 		}
 		c.urlIndex++
+		untriedURLs = slices.DeleteFunc(untriedURLs, func(untried string) bool { return untried == baseURL })
 		if requestErr, isRequestErr := errors.AsType[*url.Error](err); isRequestErr && requestErr.Timeout() {
-			// The next nodes often share the host or the rack of this one, and each would take a whole timeout.
-			candidateURLs = slices.DeleteFunc(candidateURLs, func(candidate string) bool { return candidate == baseURL })
-			if respondingURL := c.admin.FindRespondingNode(ctx, candidateURLs); respondingURL != "" {
+			hasTimedOut = true
+		}
+		// Other nodes often share the host or the rack of a silent one, and each would take a whole timeout.
+		if hasTimedOut {
+			respondingURL := c.admin.FindRespondingNode(ctx, untriedURLs)
+			if respondingURL == "" {
+				untriedURLs = slices.Clone(urls)
+				respondingURL = c.admin.FindRespondingNode(ctx, untriedURLs)
+			}
+			if respondingURL != "" {
 				c.urlIndex = slices.Index(urls, respondingURL)
 			}
 		}

@@ -38,19 +38,28 @@ func TestLaterFailureDoesNotHideUnknownOutcome(t *testing.T) {
 
 func TestNodeCommandWaitsForOnlyOneOfManySilentNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const silentCount = 13
+		const nodeCount = 15
 		cluster := &clusterfile.File{DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
 			clientConnection, serverConnection := net.Pipe()
 			go func() {
 				defer serverConnection.Close()
-				if _, err := http.ReadRequest(bufio.NewReader(serverConnection)); err == nil && address == fmt.Sprintf("a%d:80", silentCount+1) {
-					fmt.Fprint(serverConnection, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+				const response = "HTTP/1.1 %d Status\r\nContent-Length: 2\r\n\r\n{}"
+				// Node a1 is starting, and answers sooner than the last node.
+				switch request, err := http.ReadRequest(bufio.NewReader(serverConnection)); {
+				case err != nil:
+				case address == "a1:80" && request.URL.Path == "/healthz":
+					fmt.Fprintf(serverConnection, response, http.StatusOK)
+				case address == "a1:80":
+					fmt.Fprintf(serverConnection, response, http.StatusServiceUnavailable)
+				case address == fmt.Sprintf("a%d:80", nodeCount):
+					time.Sleep(20 * time.Millisecond)
+					fmt.Fprintf(serverConnection, response, http.StatusOK)
 				}
 				_, _ = io.Copy(io.Discard, serverConnection) // It ends when the client closes the connection.
 			}()
 			return clientConnection, nil
 		}}
-		for index := range silentCount + 1 {
+		for index := range nodeCount {
 			cluster.Nodes = append(cluster.Nodes, clusterfile.Node{Site: "a", URL: fmt.Sprintf("http://a%d", index+1)})
 		}
 		client, err := NewNodeClient(cluster)
