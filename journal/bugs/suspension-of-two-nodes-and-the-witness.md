@@ -1,4 +1,4 @@
-# PU5: a suspension of two nodes and the witness stops all steps
+# PU5: a suspension of two nodes and the witness stopped all steps
 
 **Found by** an independent tester of this round's fixes, a model. It is a regression of `d37a4b40`.
 
@@ -6,12 +6,12 @@
 
 **Cause.** `correctTime` took a majority of one site and the witness as a contradiction of the measured suspension, although a3 had measured it too. Before, that needed most clocks.
 
-**Test.** `TestRunningClocksOfBothSitesCorrectASuspensionOfTwoNodesAndTheWitness`.
+**Fix and cost.** Those of [PU4](suspension-of-three-of-five-nodes-and-the-witness.md). The four running machines are a majority from both sites, so they correct the time.
+If one of them is silent from the start, the readings are those of a site whose clocks have jumped, and steps answer 503.
+By reading, the stopped witness still disputes the corrected time, so expiries are late by the suspension and purges wait until the clocks are set.
 
-**Workaround.** Set the clocks of the suspended machines, whichever clocks `clock_wrong` names.
+**Tests.** `TestRunningClocksOfBothSitesCorrectASuspensionOfTwoNodesAndTheWitness` and `TestRandomSuspensionOfAMinorityOfAllMachinesStopsNoStep` fail without the fix.
 
-**Tried, and rejected.** Leads at both sites overrode the confirmation. Signing then resumed at once, and the earlier tests of the package passed with 500 seeds.
-But a corrected time loses its leads in a round without the witness. When the witness answered again, the time went back by 12 s without a dispute, so an expired envelope could be signed.
-`TestPauseOfTheWitnessAfterItsSuspensionWithTwoNodesHidesNoDeadline` shows that, and passes with the present refusal.
-Keeping the leads while any wall clock of the round is behind passed both tests. But with either change, the test of [PU4](suspension-of-three-of-five-nodes-and-the-witness.md) got an early time without any dispute.
-A fix must keep the proof of a suspension until the stopped clocks are set, also across silent processes and restarts.
+**Tried, and rejected.** Leads at both sites overrode the confirmation. But a corrected time lost its leads in a round without the witness. When the witness answered again, the time went back by 12 s without a dispute.
+`TestPauseOfTheWitnessAfterItsSuspensionWithTwoNodesHidesNoDeadline` shows that.
+Keeping the leads while any wall clock of the round is behind passed that test. But with either change, the test of PU4 got an early time without any dispute.

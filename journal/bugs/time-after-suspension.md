@@ -59,7 +59,7 @@ The dispute ends when a majority of two locations includes that site. A first ve
 `TestSuspensionOfASiteAndTheWitnessDisputesTheTimeUntilClocksAreSet`, `TestSiteWhoseClocksAllJumpOnlyDisputesTheTimeOfASiteAndTheWitness`.
 
 **Cost.** If the wall and steady clocks of a whole site jump forward, both sites refuse steps, and tokens that expire within the jump get 401, until those clocks are set. If that site dies first,
-the dispute lasts until it returns or the other site's nodes restart. A wrong time server moves no steady clock, and still changes nothing.
+the dispute lasts until it returns or the other site's nodes are all stopped at once. A wrong time server moves no steady clock, and still changes nothing.
 
 ## The outside round
 

@@ -97,9 +97,10 @@ type estimate struct {
 	agreed time.Duration
 	// disputedLead is the length of a suspension that only one process has measured, or that a site and the witness contradict. agreed does not include it.
 	disputedLead time.Duration
-	// isAfterSuspension, isConfirmed and confirmationTime are the fields of clockReport.
+	// isAfterSuspension, isConfirmed, confirmationTime and proof are the fields of clockReport.
 	isAfterSuspension, isConfirmed bool
 	confirmationTime               time.Duration
+	proof                          suspensionProof
 	// dispute includes all of locationDisputes.
 	dispute          dispute
 	locationDisputes map[ids.Site]locationDispute

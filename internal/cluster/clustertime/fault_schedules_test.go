@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"serafin.example/store/internal/base/ids"
-	"serafin.example/store/test/knownbug"
 )
 
 func (s *simulation) startProcesses(processes ...*simulatedProcess) {
@@ -98,7 +97,6 @@ func (s *simulation) suspendWithWitness(nodes ...*simulatedProcess) {
 }
 
 func TestRunningClocksOfBothSitesCorrectASuspensionOfTwoNodesAndTheWitness(t *testing.T) {
-	knownbug.ExpectFailure(t, "PU5", "the time is uncertain or wrong")
 	runSimulations(t, func(s *simulation) {
 		s.suspendWithWitness(s.getLocation(s.random.IntN(2))[:2]...)
 		s.runRounds(3, s.requireNoEarlyDeadline)
@@ -121,7 +119,6 @@ func TestPauseOfTheWitnessAfterItsSuspensionWithTwoNodesHidesNoDeadline(t *testi
 }
 
 func TestSuspensionOfThreeOfFiveNodesAndTheWitnessBackdatesNoStep(t *testing.T) {
-	knownbug.ExpectFailure(t, "PU4", "a step is backdated")
 	runSimulationsOfSize(t, 5, func(s *simulation) {
 		site := s.getLocation(0)
 		s.suspendWithWitness(site[0], site[1], site[3])
@@ -130,5 +127,39 @@ func TestSuspensionOfThreeOfFiveNodesAndTheWitnessBackdatesNoStep(t *testing.T) 
 			agreed, isCertain := p.clock.ReadTime()
 			s.requireCondition(p, !isCertain || agreed.Sub(s.getTrueTime(0)).Abs() < maxTimeError, "a step is backdated")
 		})
+	})
+}
+
+// One node is suspended while the time server of its site slews the other clocks by over tolerance.
+func TestSlewDuringASuspensionOfOneNodeIsNoLead(t *testing.T) {
+	runSimulations(t, func(s *simulation) {
+		site := s.getLocation(s.random.IntN(2))
+		s.startProcesses(s.processes...)
+		s.applyEvent("slew", site, func(p *simulatedProcess) { p.slewPerRound = maxSlewPerRound })
+		s.runRounds(10, s.requireUndisputedTime)
+		s.applyEvent("suspend", site[:1], func(p *simulatedProcess) { p.isSuspended = true })
+		s.runRounds(20, s.requireUndisputedTime)
+		s.applyEvent("end suspension", site[:1], func(p *simulatedProcess) { p.isSuspended = false })
+		s.runRounds(5, s.requireUndisputedTime)
+	})
+}
+
+// The restarted site and the witness are a majority, which can end each round before the other site replies.
+func TestOutsideRoundOfARestartedSiteFindsTheProofOfItsSuspension(t *testing.T) {
+	runSimulations(t, func(s *simulation) {
+		site, peerSite := s.getLocation(0), s.getLocation(1)
+		s.suspendWithWitness(site...)
+		s.runRounds(3, s.requireNoEarlyDeadline)
+		s.startProcesses(site...)
+		s.setPaused(true, peerSite...)
+		restarted, peer := site[0], peerSite[0]
+		s.runRound(restarted)
+		source, version := restarted.clock.GetFreshnessSource(), peer.clock.GetFreshnessSource().GetVersion(restarted.node, nil)
+		s.requireCondition(restarted, !source.IsCurrent(peer.node, version), "the outside round starts no comparison")
+		s.setPaused(false, peerSite...)
+		restarted.clock.joinComparison(true, nil)
+		s.runRound(restarted)
+		s.requireNoWrongStepTime(restarted)
+		s.requireCondition(restarted, source.IsCurrent(peer.node, version), "a known proof starts a comparison")
 	})
 }

@@ -37,11 +37,11 @@ func (c *Clock) isUnexplainedLead(report clockReport) bool {
 	if latest := c.latest.Load(); latest != nil {
 		limit += max(latest.disputedLead, latest.dispute.lead)
 	}
-	if report.agreed != nil {
-		return report.agreed.earliest > limit
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if report.agreed != nil {
+		return report.agreed.earliest > limit || c.suspensions.hasUnknownProof(report, limit-tolerance)
+	}
 	_, _, hasBaseline := c.suspensions.measureLowerBound(report)
 	return report.wall.earliest > limit && (!hasBaseline || c.suspensions.hasNewLead(report, agreed))
 }

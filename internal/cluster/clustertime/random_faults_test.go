@@ -28,6 +28,8 @@ type simulatedProcess struct {
 	node     ids.NodeID
 	endpoint *transport.Transport
 	siteSize int
+	// isUp is the failure detector. If it is nil, all nodes seem up.
+	isUp func(ids.NodeID) bool
 	// clock is nil while the process is stopped.
 	clock                 *Clock
 	isPaused, isSuspended bool
@@ -42,7 +44,7 @@ func (p *simulatedProcess) isRunning() bool { return p.clock != nil && !p.isPaus
 func (p *simulatedProcess) startProcess() {
 	p.isPaused = false
 	p.clock = &Clock{
-		options:   Options{Transport: p.endpoint, GetNodes: func(site ids.Site) []ids.NodeID { return listSiteNodes(site, p.siteSize) }, IsUp: func(ids.NodeID) bool { return true }, ReadClocks: func() clock.Reading { return p.reading }},
+		options:   Options{Transport: p.endpoint, GetNodes: func(site ids.Site) []ids.NodeID { return listSiteNodes(site, p.siteSize) }, IsUp: func(node ids.NodeID) bool { return p.isUp == nil || p.isUp(node) }, ReadClocks: func() clock.Reading { return p.reading }},
 		processID: rand.Uint64() | 1, processStart: p.reading, outvoted: outvotedLocations{},
 	}
 }
@@ -238,11 +240,7 @@ func TestRandomClockFaultsOfOneLocationEndNoDeadline(t *testing.T) {
 				s.runRounds(s.random.IntN(25), s.requireTrueTimeInBounds)
 			}
 		}
-		s.applyEvent("resume or start", s.processes, func(p *simulatedProcess) {
-			if p.isPaused = false; p.clock == nil {
-				p.startProcess()
-			}
-		})
+		s.resumeOrStartProcesses()
 		s.runRounds(2, s.requireTrueTimeInBounds)
 		s.runRounds(2, s.requireUndisputedTime)
 	})

@@ -20,7 +20,9 @@ const (
 	fieldLead
 	// fieldFirstVerdict is followed by the others. Each is a verdictTime, which is negated for an outvoted location.
 	fieldFirstVerdict
-	fieldCount = fieldFirstVerdict + locationCount
+	fieldHasContradictedLead = fieldFirstVerdict + locationCount
+	// fieldCount fields are followed by two for each lead of a suspensionProof: the node and the lead.
+	fieldCount = fieldHasContradictedLead + 1
 )
 
 const locationCount = 3
@@ -48,8 +50,14 @@ func (r *clockReport) encodeReply() (reply []byte) {
 			fields[fieldFirstVerdict+index] = uint64(-verdict.verdictTime)
 		}
 	}
+	if r.proof.hasContradictedLead {
+		fields[fieldHasContradictedLead] = 1
+	}
 	for _, field := range fields {
 		reply = binary.BigEndian.AppendUint64(reply, field)
+	}
+	for node, lead := range r.proof.leads {
+		reply = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(reply, uint64(node)), uint64(lead))
 	}
 	return reply
 }
@@ -72,9 +80,21 @@ func decodeReply(node ids.NodeID, reply []byte, elapsed time.Duration) *clockRep
 	if fields[fieldAgreed] != 0 {
 		report.agreed, report.lead = new(getSample(fieldAgreed)), time.Duration(fields[fieldLead])
 		report.isConfirmed, report.confirmationTime = fields[fieldConfirmationTime] != 0, time.Duration(fields[fieldConfirmationTime])
+		report.proof = suspensionProof{decodeLeads(reply[min(len(reply), fieldCount*fieldSize):]), fields[fieldHasContradictedLead] != 0}
 	}
-	for index, field := range fields[fieldFirstVerdict:] {
+	for index, field := range fields[fieldFirstVerdict:fieldHasContradictedLead] {
 		report.verdicts[index] = locationVerdict{verdictTime: time.Duration(field).Abs(), isOutvoted: time.Duration(field) < 0}
 	}
 	return report
+}
+
+// decodeLeads returns nil if encoded holds no lead.
+func decodeLeads(encoded []byte) (leads map[ids.NodeID]time.Duration) {
+	for ; len(encoded) >= 2*fieldSize; encoded = encoded[2*fieldSize:] {
+		if leads == nil {
+			leads = map[ids.NodeID]time.Duration{}
+		}
+		leads[ids.NodeID(binary.BigEndian.Uint64(encoded))] = time.Duration(binary.BigEndian.Uint64(encoded[fieldSize:]))
+	}
+	return leads
 }

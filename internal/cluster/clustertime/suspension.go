@@ -32,6 +32,17 @@ type clockReport struct {
 	lead time.Duration
 	// verdicts has the order of allLocations.
 	verdicts [locationCount]locationVerdict
+	// proof is relative to agreed.
+	proof suspensionProof
+}
+
+// suspensionProof lasts while the stopped wall clocks may confirm an earlier time.
+type suspensionProof struct {
+	// leads has a key for each process that has measured a suspension. The value is its lower bound minus the agreed time.
+	// The map is not modified after its round.
+	leads map[ids.NodeID]time.Duration
+	// hasContradictedLead means that leads has a positive value, which a site and the witness have contradicted in some round.
+	hasContradictedLead bool
 }
 
 // baseline is a report, with the time of its round.
@@ -44,10 +55,7 @@ type baseline struct {
 // forward. So if two of them disagree on the time between two rounds, the longer result is a lower bound.
 type suspensionDetector struct {
 	baselines map[ids.NodeID]baseline
-	// leads has a key for each process that has measured a suspension. The value is its lower bound minus the agreed time.
-	leads map[ids.NodeID]time.Duration
-	// hasContradictedLead means that leads has a positive value, which a site and the witness have contradicted in some round.
-	hasContradictedLead bool
+	suspensionProof
 }
 
 // measureLowerBound returns a lower bound of the time by the steady clock of report, and its error. isMeasured is false without a baseline.
@@ -58,14 +66,20 @@ func (d *suspensionDetector) measureLowerBound(report clockReport) (bound, margi
 	return min(base.time+elapsed, report.wall.earliest), elapsed.Abs() / maxRateErrorDivisor, report.processID != 0 && report.processID == base.processID
 }
 
-// hasNewLead reports whether both clocks of report have advanced beyond agreed and the lead that is known for its process.
+// hasNewLead reports whether both clocks of report have advanced beyond agreed and the lead that is known for its process, or hasUnknownProof is true.
 func (d *suspensionDetector) hasNewLead(report clockReport, agreed time.Duration) bool {
 	bound, margin, isMeasured := d.measureLowerBound(report)
-	return isMeasured && bound-margin > agreed+d.leads[report.node]+tolerance
+	return isMeasured && bound-margin > agreed+d.leads[report.node]+tolerance || d.hasUnknownProof(report, agreed)
+}
+
+// hasUnknownProof reports whether the proof of report has two leads beyond agreed, while this process has none.
+func (d *suspensionDetector) hasUnknownProof(report clockReport, agreed time.Duration) bool {
+	return len(d.leads) == 0 && len(report.proof.leads) > 1 && report.agreed.earliest+findSecondHighestBound(report.proof.leads) > agreed+tolerance
 }
 
 // measureBounds returns a lower bound of the time from each process whose steady clock has outrun another one.
-func (d *suspensionDetector) measureBounds(reports []clockReport) map[ids.NodeID]time.Duration {
+// A bound exceeds chosen only if slewing cannot explain that.
+func (d *suspensionDetector) measureBounds(reports []clockReport, chosen time.Duration) map[ids.NodeID]time.Duration {
 	bounds, margins := map[ids.NodeID]time.Duration{}, map[ids.NodeID]time.Duration{}
 	var upperBounds []time.Duration
 	for _, report := range reports {
@@ -78,45 +92,126 @@ func (d *suspensionDetector) measureBounds(reports []clockReport) map[ids.NodeID
 	maps.DeleteFunc(bounds, func(node ids.NodeID, bound time.Duration) bool {
 		return bound-margins[node] <= slices.Min(upperBounds)+tolerance
 	})
+	for node, bound := range bounds {
+		if bound-margins[node] <= chosen+tolerance {
+			bounds[node] = min(bound, chosen)
+		}
+	}
 	return bounds
+}
+
+// mergeReportedProofs adds to bounds the leads that only other processes know, and reports whether one of them is contradicted.
+// A restarted process takes all of them, and any other process those beyond chosen that two locations contradict, now or earlier.
+func (d *suspensionDetector) mergeReportedProofs(bounds map[ids.NodeID]time.Duration, reports []clockReport, chosen time.Duration) (hasContradictedLead bool) {
+	for _, report := range reports[1:] {
+		if len(report.proof.leads) == 0 {
+			continue
+		}
+		isContradicted := report.proof.hasContradictedLead || isConfirmedBy(reports, chosen)
+		for node, lead := range report.proof.leads {
+			bound := report.agreed.earliest + lead
+			if _, isKnown := d.leads[node]; !isKnown && (!reports[0].isConfirmed || bound > chosen+tolerance && isContradicted) {
+				bounds[node] = max(bounds[node], bound)
+				hasContradictedLead = hasContradictedLead || report.proof.hasContradictedLead
+			}
+		}
+	}
+	return hasContradictedLead
+}
+
+// findReportedLead returns the greatest disputedLead among the confirmed times in reports, relative to agreed, or 0.
+func findReportedLead(reports []clockReport, agreed time.Duration) (found time.Duration) {
+	for _, report := range reports {
+		if report.isConfirmed && report.lead > 0 && report.agreed.earliest+report.lead > agreed+tolerance {
+			found = max(found, report.agreed.earliest+report.lead-agreed)
+		}
+	}
+	return found
+}
+
+// findRunningMajority returns the processes that show provenTime, and their time, if they are at both sites and most of processCount.
+// Otherwise it returns nil. A process in reports counts by its wall clock, and a silent one by its bound.
+func findRunningMajority(reports []clockReport, bounds map[ids.NodeID]time.Duration, provenTime time.Duration, processCount int) (nodes []ids.NodeID, majorityTime time.Duration) {
+	silentBounds := maps.Clone(bounds)
+	var walls []sample
+	for _, report := range reports {
+		if delete(silentBounds, report.node); report.wall.agreesWith(provenTime) {
+			nodes, walls = append(nodes, report.node), append(walls, report.wall)
+		}
+	}
+	for node, bound := range silentBounds {
+		if bound >= provenTime-tolerance {
+			nodes = append(nodes, node)
+		}
+	}
+	hasNodeAt := func(site ids.Site) bool {
+		return slices.ContainsFunc(nodes, func(node ids.NodeID) bool { return node.GetSite() == site })
+	}
+	if len(nodes) <= processCount/2 || !hasNodeAt(ids.SiteA) || !hasNodeAt(ids.SiteB) {
+		return nil, 0
+	}
+	if len(walls) <= processCount/2 {
+		return nodes, provenTime
+	}
+	return nodes, findPreciseMedian(walls)
+}
+
+// findSecondHighestBound returns the greatest value that two processes have reached, or 0.
+func findSecondHighestBound(bounds map[ids.NodeID]time.Duration) time.Duration {
+	if len(bounds) < 2 {
+		return 0
+	}
+	return slices.Sorted(maps.Values(bounds))[len(bounds)-2]
 }
 
 // correctTime takes the reports of a round, with this process's first, the result of decideTime, and the previous agreed time
 // advanced to this round. Two processes can raise the agreed time. disputedLead is by how much a single one would raise it further.
 // Against a majority of one site and the witness, two processes of the other site only dispute the time: either that majority
-// was suspended, or all clocks of the other site have jumped forward.
-func (d *suspensionDetector) correctTime(reports []clockReport, chosen, previous time.Duration) (agreed, disputedLead time.Duration) {
-	bounds := d.measureBounds(reports)
+// was suspended, or all clocks of the other site have jumped forward. A majority of all processes, from both sites, raises it even then.
+func (d *suspensionDetector) correctTime(started *startedRound, reports []clockReport, chosen, previous time.Duration) (agreed, disputedLead time.Duration) {
+	bounds := d.measureBounds(reports, chosen)
 	for node, lead := range d.leads {
 		bounds[node] = max(bounds[node], previous+lead)
 	}
 	isConfirmedAcrossSites := isConfirmedBy(reports, chosen)
+	isContradicted := d.mergeReportedProofs(bounds, reports, chosen) || isConfirmedAcrossSites || d.hasContradictedLead
 	for _, report := range reports[1:] {
 		// A restarted process has no baseline, but continues the confirmed time of its site. Both times may have drifted.
 		if !isConfirmedAcrossSites && report.isConfirmed && report.agreed.earliest-2*getMaxDrift(report.agreed.latest, report.confirmationTime) > chosen+outvotingMargin {
 			bounds[report.node] = max(bounds[report.node], report.agreed.earliest)
 		}
 	}
+	agreed = chosen
+	if provenTime := findSecondHighestBound(bounds); provenTime > 0 && !started.isSample {
+		nodes, majorityTime := findRunningMajority(reports, bounds, provenTime, len(started.sources)+1)
+		for _, node := range nodes {
+			bounds[node] = majorityTime
+		}
+		if nodes != nil && provenTime > chosen+tolerance {
+			agreed = majorityTime
+		}
+	}
 	if isConfirmedAcrossSites {
 		maps.DeleteFunc(bounds, func(node ids.NodeID, bound time.Duration) bool {
-			return bound > chosen+tolerance && (node == ids.Witness || slices.ContainsFunc(reports, func(report clockReport) bool {
+			return bound > agreed+tolerance && (node == ids.Witness || slices.ContainsFunc(reports, func(report clockReport) bool {
 				return report.node.GetSite() == node.GetSite() && report.wall.agreesWith(chosen)
 			}))
 		})
 	}
-	agreed = chosen
-	sorted := slices.Sorted(maps.Values(bounds))
-	hasTwoLeads := len(sorted) > 1 && sorted[len(sorted)-2] > chosen+tolerance
-	isContradicted := isConfirmedAcrossSites || d.hasContradictedLead
+	hasTwoLeads := findSecondHighestBound(bounds) > agreed+tolerance
 	if hasTwoLeads && !isContradicted {
-		agreed = sorted[len(sorted)-2]
+		agreed = findSecondHighestBound(bounds)
 	}
+	// Stopped clocks can confirm no time if most clocks of two locations have kept running or been set. A sample does not show that.
+	needsProof := started.isSample || len(findLocations(reports, func(report clockReport) bool {
+		return bounds[report.node] > 0 && report.wall.latest >= agreed-tolerance || report.wall.agreesWith(agreed)
+	})) < 2
 	d.leads = map[ids.NodeID]time.Duration{}
 	for node, bound := range bounds {
 		switch lead := bound - agreed; {
 		case lead > tolerance:
 			d.leads[node], disputedLead = lead, max(disputedLead, lead)
-		case bound > min(chosen, reports[0].wall.latest)+tolerance:
+		case needsProof && lead >= -tolerance:
 			d.leads[node] = 0
 		}
 	}

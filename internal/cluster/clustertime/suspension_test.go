@@ -48,7 +48,7 @@ func (f *detectorFixture) requireRounds(names string, expectedOffset, expectedDi
 		}
 		reports[0].agreed = new(newExactSample(f.now + f.agreedOffset))
 		reports[0].isConfirmed = true
-		agreed, disputedLead := f.detector.correctTime(reports, decideTime(reports).agreed, f.now+f.agreedOffset)
+		agreed, disputedLead := f.detector.correctTime(&startedRound{sources: make([]ids.NodeID, 2*clocksPerSite)}, reports, decideTime(reports).agreed, f.now+f.agreedOffset)
 		f.agreedOffset = agreed - f.now
 		require.Equal(f.t, expectedOffset, f.agreedOffset)
 		require.Equal(f.t, expectedDisputedLead, disputedLead)
