@@ -10,7 +10,7 @@
 If one of them is silent from the start, the readings are those of a site whose clocks have jumped, and steps answer 503.
 By reading, the stopped witness still disputes the corrected time, so expiries are late by the suspension and purges wait until the clocks are set.
 
-**Tests.** `TestRunningClocksOfBothSitesCorrectASuspensionOfTwoNodesAndTheWitness` and `TestRandomSuspensionOfAMinorityOfAllMachinesStopsNoStep` fail without the fix.
+**Tests.** `TestSuspensionOfTwoNodesAndTheWitnessStopsNoStep` on processes, `TestRunningClocksOfBothSitesCorrectASuspensionOfTwoNodesAndTheWitness` and `TestRandomSuspensionOfAMinorityOfAllMachinesStopsNoStep` fail without the fix.
 
 **Tried, and rejected.** Leads at both sites overrode the confirmation. But a corrected time lost its leads in a round without the witness. When the witness answered again, the time went back by 12 s without a dispute.
 `TestPauseOfTheWitnessAfterItsSuspensionWithTwoNodesHidesNoDeadline` shows that.

@@ -425,3 +425,21 @@ func TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps(t *testing.T) {
 	require.NoError(t, err)
 	require.WithinDuration(t, time.Now().Add(missedTime), record.Steps[0].Time, missedTime/2)
 }
+
+// The other four machines jump forward, which gives the readings of a suspension of a1, a2 and the witness.
+func TestSuspensionOfTwoNodesAndTheWitnessStopsNoStep(t *testing.T) {
+	const missedTime = 20 * time.Minute
+	runningNodes := allNodeNames[2:6]
+	f := startClockFixture(t, runningNodes[1:]...)
+	f.signEnvelopes("a", f.createEnvelopes("a", 12), signerIDs...)
+	f.InjectFaults("pause a", "pause b")
+	f.shiftClocks(clockOffsets{missedTime, missedTime, missedTime}, runningNodes...)
+	f.InjectFaults("resume a", "resume b")
+	for _, site := range []string{"a", "b"} {
+		for _, envelopeID := range f.createEnvelopes(site, 12) {
+			record, err := f.NewSiteClient(site).GetEnvelope(t.Context(), envelopeID)
+			require.NoError(t, err)
+			require.WithinDuration(t, time.Now().Add(missedTime), record.Steps[0].Time, missedTime/2)
+		}
+	}
+}
