@@ -11,7 +11,7 @@ The history checker dropped the member from every `key_in_doubt`, and so hid the
 The checker has lost its exception.
 
 **Scripts.** With the fix every refusal in both scripts is a forwarded one, so one ends in its setup, and the other passes with no `not_applied` at all. An adapted copy also collects `not_applied_here`,
-requires that some refused creates exist, and fails if one of those had `not_applied`. It passes, and fails on release 0.3.
+requires that some refused creates exist, and fails if one of those had `not_applied`. It passes, and fails on release 0.3, as do [independent copies](../reproductions-on-release-0.4.md) of both.
 
 **Cost.** A Go client of release 0.3 does not know the new member, so its repeat of such a create at site a waits for the end of the cut unless site a has the envelope.
 

@@ -14,4 +14,4 @@ Each call names the lowest generation that the caller's map allows, and its boot
 **Tests.** `TestSeparatedHalfOfASiteServesNoReplacedGroup`, `TestLostGroupCountsAsReplaced`, `TestReplacedGroupMeetsNoGroupCondition`, `TestRelayedCallKeepsTheGroupConditionOfItsCaller`.
 No test of a cluster sends a current node's call to a replaced leader, and none fails without the delivery of the loss.
 
-The tester's script ends before its verdict, because since GK9 a plain `site recover` is refused without two voters. A copy that adds `--confirm-data-loss` got 410 for all 160 reads, and the hold in all 80 lists. With the rounds disabled, that copy got 32 purged envelopes. Nobody else has checked it yet.
+The tester's script ends before its verdict, because since GK9 a plain `site recover` is refused without two voters. A copy that adds `--confirm-data-loss` got 410 for all 160 reads, and the hold in all 80 lists. With the rounds disabled, that copy got 32 purged envelopes. An [independent copy](../reproductions-on-release-0.4.md) also passes, and fails on release 0.3.

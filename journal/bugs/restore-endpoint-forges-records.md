@@ -8,7 +8,7 @@
 
 **Fix.** A tombstone, an audit record and any record without a seal need a signature by the target's certificate authority, over the key and the last hash. The command makes it from the operator directory. The list shows an undecodable record as `malformed`, which also repairs a log that is already unreadable.
 
-**Tests.** `TestOperatorTokenAloneRestoresNoUnsealedRecord`, `TestMalformedRecordIsListedAsSuch`. The first fails without the fix. The finder's script passes.
+**Tests.** `TestOperatorTokenAloneRestoresNoUnsealedRecord`, `TestMalformedRecordIsListedAsSuch`. The first fails without the fix. The finder's script passes, as does a [copy](../reproductions-on-release-0.4.md) that also reaches the change of an outcome.
 
 **Cost.** One ECDSA signature per unsealed record. The `backup restore` of release 0.3 gets 403 for those.
 

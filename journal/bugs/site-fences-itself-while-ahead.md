@@ -10,6 +10,6 @@ N64. Found by an independent tester of the operator's tools, a model.
 
 **Test.** `TestSiteWithoutQuorumsFencesItselfOnlyIfThePeerHasCaughtUp` fails without the fix.
 
-**Rerun.** The tester's script passes.
+**Rerun.** An [adapted copy](../reproductions-on-release-0.4.md) of the tester's script passes.
 
 **Cost.** Shards without a quorum block the other site until it has caught up, or an operator fences the site.

@@ -13,4 +13,4 @@ acknowledged step. Otherwise it waits, and the command names `site recover`. If 
 
 **Cost.** The shard is down for `replace_after`, unless the operator runs `site recover`. A site that has fenced itself meanwhile needs `site resume`, which the command names.
 
-**Tests.** `TestTwoLostMachinesOfOneShardAreDecommissioned`, `TestDecommissionRebuildsAShardOnlyIfThePeerHasAllSteps`, `TestRecoveryMovesTheSiteMapOffTwoDeadNodes`. Both testers' scripts pass.
+**Tests.** `TestTwoLostMachinesOfOneShardAreDecommissioned`, `TestDecommissionRebuildsAShardOnlyIfThePeerHasAllSteps`, `TestRecoveryMovesTheSiteMapOffTwoDeadNodes`. [Adapted copies](../reproductions-on-release-0.4.md) of both testers' scripts pass.
