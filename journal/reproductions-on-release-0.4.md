@@ -50,6 +50,9 @@ The first two rows were vacuous, wholly or in part. The other six could have bee
 Other scripts pass because a command now refuses the trigger, such as `both_sites_fenced` and `one_host_acknowledges_alone`, and that refusal is the fix.
 `two_machines_stop_large_site` passes on the finding `shared_host`: its layout still does not survive two machines.
 
+The testers' history checker, which is not among the 282, simulates a reboot with `chmod` on the anchor file. By the code, a node notices that only if its last stamp is older than `maxStampAge`,
+so those power faults can act as plain kills. The scripts and the project's own checker replace the file instead.
+
 ## Second triggers
 
 Each of these 21 runs passed, on `158d4412` or `4c765981`.
