@@ -114,8 +114,12 @@ func RaiseReleaseRevisions(previous, updated, result *Policy) *Policy {
 // replaceRetention releases the periods in current and places the new one.
 func (u TenantUpdate) replaceRetention(current *Policy, placement *Placement, revision int64) (restrictions []*Restriction, _ *problem.Error) {
 	microseconds := u.Retention.Microseconds()
+	// An earlier attempt may have released the longer periods, and failed before RaiseReleaseRevisions.
+	mayBeRepeat := u.AllowsShorterRetention && current.GetRetention().Microseconds() == microseconds
 	for _, r := range current.GetRestrictions() {
 		switch isLonger := r.RetentionMicroseconds > microseconds; {
+		case isLonger && mayBeRepeat && !r.IsActive():
+			restrictions = append(restrictions, current.ReleaseRestriction(r, placement != nil))
 		case r.HoldName != "" || !r.IsActive():
 		case isLonger && !u.AllowsShorterRetention:
 			return nil, problem.Errorf(problem.Retained, "retention %s is shorter than the %s of tenant %q; add --confirm-shorter-retention to proceed",

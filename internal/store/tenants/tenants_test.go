@@ -276,3 +276,38 @@ func TestLatePlacementDoesNotOutlastAReleaseWithAConcurrentChange(t *testing.T) 
 		})
 	}
 }
+
+func TestLatePlacementDoesNotOutlastTheRepeatOfAnInterruptedShortening(t *testing.T) {
+	for _, retention := range []time.Duration{0, time.Minute} {
+		service, shards := newFakeService()
+		concurrentService, submit, once := &Service{options: service.options}, service.options.SubmitOperation, sync.Once{}
+		primary := service.getPrimaryShard(ids.NewTenant("acme"))
+		failing := &shards[(int(primary)+1)%len(shards)]
+		placement := custody.TenantUpdate{TenantName: "acme", Retention: new(time.Hour)}
+		placed, err := service.UpdateTenant(t.Context(), placement)
+		require.NoError(t, err)
+		service.options.SubmitOperation = func(ctx context.Context, id ids.Shard, operation *shard.Operation) (*shard.Result, error) {
+			if operation.Custody != nil {
+				once.Do(func() {
+					changed, err := concurrentService.UpdateTenant(ctx, custody.TenantUpdate{TenantName: "acme", Holds: []string{"case"}})
+					assert.NoError(t, err)
+					placement.SeenRevision, failing.refusesWrites = changed.Policy.GetRevision(), true
+				})
+			}
+			return submit(ctx, id, operation)
+		}
+		shortening := custody.TenantUpdate{TenantName: "acme", Retention: &retention, AllowsShorterRetention: true, SeenRevision: placed.Policy.GetRevision()}
+		_, err = service.UpdateTenant(t.Context(), shortening)
+		require.ErrorContains(t, err, "repeat the command")
+		failing.refusesWrites = false
+		shortened, err := service.UpdateTenant(t.Context(), shortening)
+		require.NoError(t, err)
+		require.Equal(t, retention, shortened.Policy.GetRetention())
+
+		_, err = service.UpdateTenant(t.Context(), placement)
+		require.ErrorContains(t, err, "has changed since revision", "retention %s", retention)
+		placement.SeenRevision = shortened.Policy.GetRevision()
+		_, err = service.UpdateTenant(t.Context(), placement)
+		require.NoError(t, err, "a placement that has read the release")
+	}
+}
