@@ -9,6 +9,7 @@ The API and the Go client's `PlaceHold` promise 409 for a placement whose read p
 
 **Fix.** From cluster version 6 it is stored like any release. For a name that was never placed it has sequence number 0, so it ends no placement that a merge or a restore adds later.
 It stores nothing if the hold was released after its own `Serafin-Holds-Revision`, so a late duplicate fails no later placement.
+An independent tester, a model, noted that such a `DELETE` does not stop a delayed `PUT` with a newer revision. That is intended: in the other order it gets 409, so the hold is active either way (`TestPlacementThatHasReadAReleaseOutlastsItsDuplicateInEitherOrder`).
 
 **Tests.** `TestLatePlacementFailsAfterTheReleaseOfAnInactiveHold` fails without the fix. `TestReleaseOfAnUnknownHoldEndsNoPlacement` and `TestReleaseOfAnInactiveHoldMayStoreNothing` guard its limits.
 

@@ -17,6 +17,8 @@ One flag had meant both "counts as new when it is signed" and "is a copy of anot
 The history checker lacks the rule, because its workload never names a shown copy.
 
 **Cost.** Parties who sign separate copies on purpose need separate names for the results.
+So do two documents that share a name: once a copy of one is signed under that name, the other and its earlier copies get 409 under it. The rules of release 0.3 accept both signatures,
+but its manual already takes the last file of a name for the newest version of one document. The store cannot tell that case from two copies of one document, so exempting it would bring back the lost signature.
 
 **Limits.** The store does not see from which version a copy was made. If a signature comes between the download and the view, only a check of that version in the view detects it.
 Signers who give their results different names make different documents.

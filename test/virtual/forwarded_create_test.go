@@ -70,3 +70,47 @@ func TestSiteThatRestartsAloneServesSessionReadsOfItsNewEnvelopes(t *testing.T) 
 		s.CheckHistory()
 	}, withOneShard)
 }
+
+// The attempt that the header reports can reach site a after the rejection, and succeed once its document exists.
+func TestRejectedRepeatLeavesItsKeyToTheFirstSite(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		document := history.NewFile(scenario.SmallFileSize)
+		sendCreate := func(node, key string, hasTriedOtherSite bool) (status int, reason, envelopeID string) {
+			body := fmt.Sprintf(`{"title": "lease", "parties": [{"id": "p1"}], "documents": [{"name": "lease.pdf", "sha256": %q}]}`, document.Hash)
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.GetNode(node).URL+"/v1/envelopes", strings.NewReader(body))
+			require.NoError(t, err)
+			request.Header = http.Header{"Authorization": {"Bearer " + s.File.Tokens["demo"]}, "Content-Type": {"application/json"}, "Idempotency-Key": {key}}
+			if hasTriedOtherSite {
+				request.Header.Set("Serafin-Tried-Other-Site", "true")
+			}
+			response, err := (&http.Transport{DialContext: s.File.DialContext, DisableKeepAlives: true}).RoundTrip(request)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			var answer struct {
+				Reason     string `json:"reason"`
+				EnvelopeID string `json:"envelope_id"`
+			}
+			require.NoError(t, json.NewDecoder(response.Body).Decode(&answer))
+			return response.StatusCode, answer.Reason, answer.EnvelopeID
+		}
+		for _, key := range []string{"repeated", "first"} {
+			status, _, _ := sendCreate("b1", key, key == "repeated")
+			require.Equal(t, http.StatusUnprocessableEntity, status)
+		}
+		s.WaitForSuccess("b", s.NewCreate(document))
+		s.InjectFaults("cut a b")
+		s.CreateEnvelope("a")
+		s.CreateEnvelope("b")
+		status, _, _ := sendCreate("b1", "first", false)
+		require.Equal(t, http.StatusCreated, status)
+		status, _, expectedID := sendCreate("a1", "repeated", false)
+		require.Equal(t, http.StatusCreated, status)
+		_, reason, _ := sendCreate("b1", "repeated", false)
+		require.Equal(t, "key_in_doubt", reason)
+
+		s.InjectFaults("heal")
+		s.WaitUntilHealthy()
+		_, _, id := sendCreate("b1", "repeated", false)
+		require.Equal(t, expectedID, id)
+	}, withOneShard)
+}

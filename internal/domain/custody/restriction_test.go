@@ -186,3 +186,15 @@ func TestReleaseOfAnInactiveHoldMayStoreNothing(t *testing.T) {
 		change, _ = policy.ReleaseHold(fmt.Sprintf("%0255d", index), policy.GetRevision(), true)
 	}
 }
+
+func TestPlacementThatHasReadAReleaseOutlastsItsDuplicateInEitherOrder(t *testing.T) {
+	released, _ := (&Policy{}).ReleaseHold("case", 0, true)
+	duplicate, conflict := released.ReleaseHold("case", 0, true)
+	require.Nil(t, conflict)
+	change, conflict := Join(released, duplicate).PlaceHold("case", NewPlacementSource().NewPlacement(), released.GetRevision(), 100)
+	require.Nil(t, conflict)
+	placed := Join(released, change)
+	require.Equal(t, []string{"case"}, placed.ListHolds())
+	_, conflict = placed.ReleaseHold("case", 0, true)
+	require.ErrorContains(t, conflict, "on which the release is based")
+}
