@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -158,24 +160,34 @@ func selectReportedError(previous, next error, isWrite bool) error {
 	return next
 }
 
+type probeResult struct {
+	baseURL string
+	err     error
+}
+
+// probeNodes requests /healthz from all baseURLs at once. The channel receives one result for each.
+func (c *AdminClient) probeNodes(ctx context.Context, baseURLs []string) <-chan probeResult {
+	probes := make(chan probeResult, len(baseURLs))
+	for _, baseURL := range baseURLs {
+		go func() {
+			_, err := CallNode[struct{}](ctx, c, baseURL, "/healthz", nil)
+			probes <- probeResult{baseURL, err}
+		}()
+	}
+	return probes
+}
+
 // FindRespondingNode asks all baseURLs at once, and returns the first whose /healthz succeeds within hedgeDelay, or "".
 func (c *AdminClient) FindRespondingNode(ctx context.Context, baseURLs []string) string {
 	ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
 	defer cancel()
-	respondingURLs := make(chan string, len(baseURLs))
-	for _, baseURL := range baseURLs {
-		go func() {
-			if _, err := CallNode[struct{}](ctx, c, baseURL, "/healthz", nil); err == nil {
-				respondingURLs <- baseURL
-			}
-		}()
+	probes := c.probeNodes(ctx, baseURLs)
+	for range baseURLs {
+		if probe := <-probes; probe.err == nil {
+			return probe.baseURL
+		}
 	}
-	select {
-	case baseURL := <-respondingURLs:
-		return baseURL
-	case <-ctx.Done():
-		return ""
-	}
+	return ""
 }
 
 // GetFromAnyNode is CallAnyNode without a body.
@@ -184,6 +196,7 @@ func GetFromAnyNode[T any](ctx context.Context, c *AdminClient, baseURLs []strin
 }
 
 // CallAnyNode returns the first response or refusal. It asks the next node when one fails or, without a body, is slow.
+// Once a node is slow, it probes all remaining nodes at once, and skips those whose probe times out.
 // It returns a 401 only if no node accepts the token, because a node may have missed a rotation of the token key.
 func CallAnyNode[T any](ctx context.Context, c *AdminClient, baseURLs []string, path string, body any) (*T, error) {
 	type outcome struct {
@@ -194,23 +207,38 @@ func CallAnyNode[T any](ctx context.Context, c *AdminClient, baseURLs []string, 
 	defer cancel()
 	outcomes := make(chan outcome, len(baseURLs))
 	lastErr := errors.New("no node is listed")
-	for startedCount, failedCount := 0, 0; failedCount < len(baseURLs); {
-		if startedCount < len(baseURLs) && (body == nil || startedCount == failedCount) {
-			baseURL := baseURLs[startedCount]
-			startedCount++
+	var probes <-chan probeResult
+	remainingURLs, isBeingProbed := slices.Clone(baseURLs), map[string]bool{}
+	for runningCount, isNextDue, isSlow := 0, true, false; runningCount+len(remainingURLs) > 0; {
+		index := slices.IndexFunc(remainingURLs, func(baseURL string) bool { return !isBeingProbed[baseURL] })
+		if index >= 0 && (runningCount == 0 || body == nil && isNextDue) {
+			baseURL := remainingURLs[index]
+			remainingURLs, runningCount, isNextDue = slices.Delete(remainingURLs, index, index+1), runningCount+1, false
 			go func() {
 				result, err := CallNode[T](ctx, c, baseURL, path, body)
 				outcomes <- outcome{result, err}
 			}()
+		}
+		if isSlow && probes == nil {
+			probes = c.probeNodes(ctx, remainingURLs)
+			for _, baseURL := range remainingURLs {
+				isBeingProbed[baseURL] = true
+			}
 		}
 		select {
 		case finished := <-outcomes:
 			if finished.err == nil || IsRefusal(finished.err) && !IsTokenRejected(finished.err) {
 				return finished.result, finished.err
 			}
-			failedCount++
+			runningCount, isNextDue = runningCount-1, true
 			lastErr = selectReportedError(lastErr, finished.err, body != nil)
+		case probe := <-probes:
+			delete(isBeingProbed, probe.baseURL)
+			if requestErr, isRequestErr := errors.AsType[*url.Error](probe.err); isRequestErr && requestErr.Timeout() {
+				remainingURLs = slices.DeleteFunc(remainingURLs, func(baseURL string) bool { return baseURL == probe.baseURL })
+			}
 		case <-time.After(hedgeDelay):
+			isNextDue, isSlow = true, true
 		}
 	}
 	if IsTokenRejected(lastErr) {

@@ -10,8 +10,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"serafin.example/store/internal/base/clock"
 	"serafin.example/store/internal/base/clusterversion"
@@ -31,6 +34,8 @@ const (
 	minNodePenalty, maxNodePenalty = time.Second, time.Minute
 	// nodePenaltyFactor bounds the share of time that is spent on a node that does not answer.
 	nodePenaltyFactor = 6
+	// slowFailureTime separates a timeout from a refused connection.
+	slowFailureTime = time.Second
 	// commandDeadline never passes by any node's wall clock, because every request can be repeated at any time.
 	commandDeadline        = "9999-12-31T23:59:59Z"
 	maxProblemSize         = 64 << 10
@@ -47,6 +52,16 @@ type node struct {
 	failure   atomic.Pointer[error]
 }
 
+func (n *node) isPenalized() bool {
+	return clock.ReadClock() < time.Duration(n.retryTime.Load()) && n.failure.Load() != nil
+}
+
+// recordFailure penalizes n in proportion to the duration of the failed request.
+func (n *node) recordFailure(err error, duration time.Duration) {
+	n.failure.Store(&err)
+	n.retryTime.Store(int64(clock.ReadClock() + min(max(nodePenaltyFactor*duration, minNodePenalty), maxNodePenalty)))
+}
+
 // Client is safe for concurrent use.
 type Client struct {
 	transport    http.RoundTripper
@@ -55,6 +70,8 @@ type Client struct {
 	// sites is indexed by ids.Site.
 	sites        [2][]*node
 	requestCount atomic.Uint32
+	// siteProbes lets concurrent requests share one call of probeSite.
+	siteProbes singleflight.Group
 }
 
 // NewClient sends cluster.OperatorToken, and repeats a failed request for retryTimeout.
@@ -150,7 +167,7 @@ func (c *Client) sendToSite(ctx context.Context, site ids.Site, r request, readB
 	nodes, firstIndex, lastFailure := c.sites[site], int(c.requestCount.Add(1)), errors.New("the cluster file lists none")
 	for offset := range nodes {
 		target, startTime := nodes[(firstIndex+offset)%len(nodes)], clock.ReadClock()
-		if startTime >= time.Duration(target.retryTime.Load()) || target.failure.Load() == nil {
+		if !target.isPenalized() {
 			body, err := c.sendToNode(ctx, target.url, r)
 			if err == nil {
 				err = readBody(body)
@@ -158,12 +175,39 @@ func (c *Client) sendToSite(ctx context.Context, site ids.Site, r request, readB
 			if _, isAnswer := errors.AsType[*problem.Error](err); isAnswer || err == nil || ctx.Err() != nil {
 				return err
 			}
-			target.failure.Store(&err)
-			target.retryTime.Store(int64(clock.ReadClock() + min(max(nodePenaltyFactor*(clock.ReadClock()-startTime), minNodePenalty), maxNodePenalty)))
+			duration := clock.ReadClock() - startTime
+			if target.recordFailure(err, duration); duration >= slowFailureTime {
+				select {
+				case <-c.siteProbes.DoChan(site.String(), func() (any, error) { c.probeSite(ctx, site); return site, nil }):
+				case <-ctx.Done():
+				}
+			}
 		}
 		lastFailure = *target.failure.Load()
 	}
 	return fmt.Errorf("%w at site %s: %w", errNoLiveNode, site, lastFailure)
+}
+
+// probeSite requests /healthz from all nodes of site at once, and penalizes those that time out.
+// One timeout after the other would outlast the penalties, so that a silent site would never be skipped.
+func (c *Client) probeSite(ctx context.Context, site ids.Site) {
+	var probes sync.WaitGroup
+	for _, target := range c.sites[site] {
+		if target.isPenalized() {
+			continue
+		}
+		probes.Go(func() {
+			startTime := clock.ReadClock()
+			body, err := c.sendToNode(ctx, target.url, request{path: "/healthz"})
+			_, isAnswer := errors.AsType[*problem.Error](err)
+			if duration := clock.ReadClock() - startTime; err == nil {
+				_ = body.Close()
+			} else if !isAnswer && ctx.Err() == nil && duration >= slowFailureTime {
+				target.recordFailure(err, duration)
+			}
+		})
+	}
+	probes.Wait()
 }
 
 // watchedBody restarts the timeout of ctx whenever bytes move.
