@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -221,6 +222,10 @@ func (f *nodeFlags) newProgressPrinter(command *cobra.Command) func(admin.Decomm
 			command.PrintErrf("Giving up the files that only node %s holds, in up to %d file groups. `serafin status` counts one in files_lost once a request or an audit misses it.\n",
 				progress.Node, cmp.Or(progress.FileGroupCount, ids.FileGroupCount))
 		}
+		if otherNodes := listOtherDownNodes(progress); len(otherNodes) > 0 && !slices.Equal(otherNodes, listOtherDownNodes(previous)) {
+			command.PrintErrf("The removal of node %s can also wait for nodes %v, which are down. Start them, or, only if their disks are lost for good, "+
+				"interrupt this command, run it for each of them, and then repeat it. The site continues meanwhile.\n", progress.Node, otherNodes)
+		}
 		if len(progress.DownNodes) > 0 && len(previous.DownNodes) == 0 && !progress.IsRemoved {
 			command.PrintErrln("A node that is down is removed once both sites are in sync and an audit has found every referenced file on other nodes. " +
 				"If other nodes have failed or restarted too, it must first have been down for the file grace period. " +
@@ -232,6 +237,14 @@ func (f *nodeFlags) newProgressPrinter(command *cobra.Command) func(admin.Decomm
 		}
 		previous = progress
 	}
+}
+
+// listOtherDownNodes returns the nodes that can still block a removal whose files are given up.
+func listOtherDownNodes(progress admin.DecommissionProgress) []ids.NodeID {
+	if !progress.AreFilesGivenUp {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(progress.DownNodes), func(node ids.NodeID) bool { return node == progress.Node })
 }
 
 func (f *nodeFlags) newSafeToStopCommand() *cobra.Command {

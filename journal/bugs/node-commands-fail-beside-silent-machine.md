@@ -14,4 +14,4 @@
 
 **Test.** `TestNodeCommandWaitsForOnlyOneOfManySilentNodes` fails without the fix. Both finders' scripts pass.
 
-**Cost.** After a timeout, one request to each node per attempt. The writes of the `archive`, `fork` and `site acknowledge-loss` commands still try every node in order: they take 8 s per silent node, but do not give up.
+**Cost.** After a timeout, one request to each node per attempt. [QC3](status-waits-for-silent-site.md) covers the other commands.

@@ -11,6 +11,7 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/cluster/config"
 	"serafin.example/store/internal/domain/placement"
+	"serafin.example/store/test/knownbug"
 )
 
 // modelGroupCount keeps a step cheap. The rules treat all file groups alike.
@@ -276,6 +277,17 @@ func TestFailedNodesBlockTheEndOfAMoveUntilEachIsGivenUp(t *testing.T) {
 	input.removableNodes = []ids.NodeID{4, 5}
 	input.current.removeVacatedNodes(input.selectNodesWithoutLastCopies())
 	require.Equal(t, []uint32{4}, input.current.RemovedNodes, "node 5 has returned with its files")
+}
+
+func TestGivenUpNodeLeavesAMoveThatAwaitsAnotherFailedNode(t *testing.T) {
+	knownbug.ExpectFailure(t, "QC4", "node 4 is given up, but still a member")
+	input := newCopiedMove(switchedGroup, 4, 5)
+	member := input.current.findMember(4)
+	member.IsDecommissioning, member.AreFilesGivenUp = true, true
+	tryEndingPhase(input)
+	members := input.current.Files.decode().Groups[0].GetMembers()
+	require.Contains(t, members, ids.NodeID(5), "node 5 may have the last copy of a file")
+	require.NotContains(t, members, ids.NodeID(4), "node 4 is given up, but still a member")
 }
 
 func TestDecommissionKeepsRackSpread(t *testing.T) {

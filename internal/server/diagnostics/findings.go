@@ -23,7 +23,7 @@ const (
 	actionAskSite       = "This report cannot tell whether site %s runs. Ask one of its nodes, and start it if it is down."
 	actionResumeSite    = "Once the cause is removed, run 'serafin site resume %[1]s', or 'serafin site recover %[1]s' if disks are lost for good."
 	actionRestoreSite   = "Ask a node of site %[1]s for its status first. If it answers, restore the link, and declare nothing. Otherwise start the site. " +
-		"Only if its disks are lost for good, run 'serafin site declare-destroyed %[1]s'."
+		"Only if its disks are lost for good, run 'serafin site declare-destroyed %[1]s'. After that, rebuild it as in \"Destroyed site\" in the runbook."
 )
 
 const actionAwaitedFiles = "Keep site %s running, and start those nodes. Only if a node's disk is lost for good, run 'serafin node decommission --confirm-data-loss NODE', " +

@@ -52,7 +52,7 @@ func canTakeOver(site *Summary, shardCount, memberCount int) bool {
 func findTakeoverObstacle(peer *Summary, memberCount int) string {
 	switch {
 	case 2*int(peer.GetNodeCount()) <= memberCount:
-		return fmt.Sprintf("only %d of the other site's %d members answer; start or decommission the others", peer.GetNodeCount(), memberCount)
+		return fmt.Sprintf("only %d of the other site's %d members answer; start or decommission the others, or resume that site if it is fenced", peer.GetNodeCount(), memberCount)
 	case !peer.reachesWitness():
 		return "the other site does not reach the witness; start it, or restore the route to it"
 	case 2*int(peer.WitnessReachableCount) < memberCount:
