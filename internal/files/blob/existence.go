@@ -93,7 +93,7 @@ func (c *QuorumClient) addMisplacedEvidence(ctx context.Context, node ids.NodeID
 			evidence.hasSilentMisplacedHolder = true
 		} else if held, isHeld := decodeDescription(answers[position]); isHeld {
 			evidence.hasMisplacedCopy = true
-			evidence.addCopy(held)
+			evidence.addCopy(held, hasPendingProof(answers[position]))
 		}
 	}
 }
@@ -104,7 +104,7 @@ func (c *QuorumClient) serveSiteExistence(ctx context.Context, keys []ids.FileKe
 	if c.hasOrigins() {
 		locations, err := c.collectEvidence(ctx, keys)
 		for index := range locations {
-			answers[index] = answer(locations[index].getExistence())
+			answers[index] = answer(locations[index].getServedExistence())
 		}
 		return encodeAnswers(answers...), err
 	}
@@ -175,7 +175,7 @@ func (d *Downloader) searchBothSites(ctx context.Context, keys []ids.FileKey) (f
 	var unprovenKeys []ids.FileKey
 	var ownExistences []existence
 	for index, key := range keys {
-		if own := locations[index].getExistence(); own != existenceProven {
+		if own := locations[index].getServedExistence(); own != existenceProven {
 			unprovenKeys, ownExistences = append(unprovenKeys, key), append(ownExistences, own)
 			if !own.hasUnprovenCopy() {
 				reportSiteMiss(ctx, key)

@@ -51,7 +51,11 @@ const answerFirstDescription answer = -16
 const (
 	graceStateCount     = answer(graceUnmeasured)
 	firstUnmeasuredCode = answer(pack.OriginDeleted+1) * graceStateCount
+	// pendingProofOffset is added to the code while a proof of the file is pending. It needs cluster version 6.
+	pendingProofOffset answer = 64
 )
+
+func hasPendingProof(value answer) bool { return value <= answerFirstDescription-pendingProofOffset }
 
 func (d copyDescription) encodeAnswer() answer {
 	if d.grace == graceUnmeasured {
@@ -62,6 +66,9 @@ func (d copyDescription) encodeAnswer() answer {
 
 func decodeDescription(value answer) (description copyDescription, isDescription bool) {
 	code := answerFirstDescription - value
+	if hasPendingProof(value) {
+		code -= pendingProofOffset
+	}
 	if code >= firstUnmeasuredCode {
 		return copyDescription{pack.Origin(code - firstUnmeasuredCode), graceUnmeasured}, true
 	}
@@ -101,14 +108,15 @@ func (e existence) getCopyOrigin() pack.Origin {
 
 // copyEvidence accumulates the descriptions of one file's copies.
 type copyEvidence struct {
-	hasCopy, hasRecentUpload, mayHaveRecentUpload, hasUnmeasuredCopy bool
+	hasCopy, hasRecentUpload, mayHaveRecentUpload, hasUnmeasuredCopy, hasPendingProof bool
 	// hasMisplacedCopy means that the file's write quorum may have been on nodes that have left its list.
 	hasMisplacedCopy, hasSilentMisplacedHolder bool
 	weakestOrigin                              pack.Origin
 }
 
 // addCopy returns the answer as which the copy counts in a quorum.
-func (e *copyEvidence) addCopy(held copyDescription) answer {
+func (e *copyEvidence) addCopy(held copyDescription, isProofPending bool) answer {
+	e.hasPendingProof = e.hasPendingProof || isProofPending
 	e.hasCopy, e.weakestOrigin = true, max(e.weakestOrigin, held.origin)
 	if held.origin == pack.OriginDeleted {
 		return answerAbsent
@@ -121,6 +129,15 @@ func (e *copyEvidence) addCopy(held copyDescription) answer {
 		return 0
 	}
 	return answerMissing
+}
+
+// getServedExistence is getExistence for the answer to a client, which must not be overturned by the write of a pending proof.
+func (c *answerCounts) getServedExistence() existence {
+	found := c.getExistence()
+	if found.isRuledOut() && c.evidence.hasPendingProof {
+		return existenceUncertain
+	}
+	return found
 }
 
 // getExistence takes the answers to modeExistence.

@@ -5,6 +5,7 @@ package blob
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"serafin.example/store/internal/base/clusterversion"
@@ -61,6 +62,8 @@ func (p *PeerReplicator) confirmFetchedFiles(ctx context.Context, keys []ids.Fil
 	if isFromPeer {
 		slices.Reverse(searches)
 	}
+	proof := proofStep{id: rand.Uint64() | 1}
+	unannouncedKeys := p.pinFetchedFiles(ctx, queryOptions{keys: keys, proof: proof})
 	searchCtx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	unprovenKeys := keys
@@ -69,15 +72,21 @@ func (p *PeerReplicator) confirmFetchedFiles(ctx context.Context, keys []ids.Fil
 			unprovenKeys = search(searchCtx, unprovenKeys)
 		}
 	}
-	provenKeys := slices.DeleteFunc(slices.Clone(keys), func(key ids.FileKey) bool { return slices.Contains(unprovenKeys, key) })
+	isProven := func(key ids.FileKey) bool {
+		return !slices.Contains(unprovenKeys, key) && !slices.Contains(unannouncedKeys, key)
+	}
+	provenKeys := slices.DeleteFunc(slices.Clone(keys), func(key ids.FileKey) bool { return !isProven(key) })
+	proof.isFinal = true
 	// A renewal waits for a sync. If it fails, the stored copies are still durable, and only need the pin.
-	unrenewedKeys := p.pinFetchedFiles(ctx, queryOptions{keys: provenKeys, renewsUpload: true, extraAskCount: replicaCount - writeQuorum})
-	return p.pinFetchedFiles(ctx, queryOptions{keys: slices.Concat(unprovenKeys, unrenewedKeys)})
+	unrenewedKeys := p.pinFetchedFiles(ctx, queryOptions{keys: provenKeys, renewsUpload: true, proof: proof})
+	// The leases of a failed renewal stay, because it may still apply.
+	unpinnedKeys = p.pinFetchedFiles(ctx, queryOptions{keys: unrenewedKeys})
+	return append(unpinnedKeys, p.pinFetchedFiles(ctx, queryOptions{keys: slices.DeleteFunc(slices.Clone(keys), isProven), proof: proof})...)
 }
 
 // pinFetchedFiles returns those of options.keys that no write quorum has pinned.
 func (p *PeerReplicator) pinFetchedFiles(ctx context.Context, options queryOptions) (unpinnedKeys []ids.FileKey) {
-	options.mode, options.trustsIndex = modePin, true
+	options.mode, options.trustsIndex, options.extraAskCount = modePin, true, replicaCount-writeQuorum
 	locations, err := p.quorum.runQuery(ctx, options)
 	for index, key := range options.keys {
 		if err != nil || !locations[index].isDurable() {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/net/transport"
@@ -121,6 +122,14 @@ func (r *Repairer) handOffFiles(ctx context.Context, replicas []ids.NodeID, file
 	for _, batch := range splitBatches(files) {
 		err := r.runThrottled(ctx, func() error {
 			proven, err := r.handOffUnprovenFiles(ctx, replicas, batch)
+			if len(proven) > 0 && r.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) {
+				// The first search keeps deleted files from being reported as pending. The write relies on the second.
+				keys := getKeys(proven)
+				r.local.pendingProofs.addProofs(keys)
+				// A query can ask the replicas before the write, and this node after it.
+				defer func() { time.AfterFunc(evictionDelay, func() { r.local.pendingProofs.removeProofs(keys) }) }()
+				proven, err = r.handOffUnprovenFiles(ctx, replicas, proven)
+			}
 			if len(proven) > 0 {
 				r.backlog.copyBatchToSite(ctx, proven, r.pullFromSelf) // The next round finds the files that failed.
 			}

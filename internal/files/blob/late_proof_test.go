@@ -12,7 +12,6 @@ import (
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/domain/placement"
 	"serafin.example/store/internal/files/pack"
-	"serafin.example/store/test/knownbug"
 )
 
 // purgingRecords finds a reference for every file, and calls afterSearch before that reply arrives.
@@ -38,7 +37,7 @@ func (c *testCluster) isRuledOut(node *testNode, file testFile) bool {
 }
 
 func TestPurgeAfterTheLastSearchOfAFetchStaysInEffect(t *testing.T) {
-	knownbug.ExpectFailure(t, "QF1", "the file exists again after its 404")
+	t.Parallel()
 	c := newTestCluster(t, 3)
 	c.waitForAuthority()
 	node, reader, file := c.getNode(ids.SiteA, 1), c.getNode(ids.SiteA, 2), c.newFile(smallSize)
@@ -51,7 +50,7 @@ func TestPurgeAfterTheLastSearchOfAFetchStaysInEffect(t *testing.T) {
 }
 
 func TestDeleteBetweenTheProofAndTheWriteOfAHandoffStaysInEffect(t *testing.T) {
-	knownbug.ExpectFailure(t, "QF1", "the file exists again after its 404")
+	t.Parallel()
 	c := newTestCluster(t, 6)
 	c.waitForAuthority()
 	file := c.newFile(smallSize)
@@ -78,9 +77,30 @@ func TestDeleteBetweenTheProofAndTheWriteOfAHandoffStaysInEffect(t *testing.T) {
 			_, err := c.nodes[replica].Local.DeleteFiles([]ids.FileKey{file.Key}, pack.DeleteCondition{Epoch: math.MaxUint64, UploadedBefore: time.Now().Add(time.Hour)})
 			require.NoError(t, err)
 		}
-		require.True(t, c.isRuledOut(node, file))
+		require.Equal(t, existenceDeleted, c.getSiteExistence(node, file))
 	})
+	wasRuledOut := c.isRuledOut(node, file)
 	writeBudget.Release(maxDrainWriteBytes)
 	require.NoError(t, <-result)
-	require.NotEqual(t, existenceProven, c.getSiteExistence(node, file), "the file exists again after its 404")
+	require.False(t, wasRuledOut && c.getSiteExistence(node, file) == existenceProven, "the file exists again after its 404")
+	c.waitUntil(func(t *assert.CollectT) { require.False(t, node.Local.pendingProofs.isPending(file.Key)) })
+}
+
+// The fetching node stalls between its search and its renewal.
+func TestRenewalAfterTheEndOfItsLeaseIsIgnored(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	c.waitForAuthority()
+	node, file := c.getNode(ids.SiteA, 1), c.newFile(smallSize)
+	node.SuspectFiles.records.Store(new(Records(purgingRecords{afterSearch: func() {
+		for _, site := range []ids.Site{ids.SiteA, ids.SiteB} {
+			require.False(t, c.isRuledOut(c.getNode(site, 2), file), "site %s ignores the pending proof", site)
+		}
+		c.waitUntil(func(t *assert.CollectT) { require.True(t, c.isRuledOut(c.getNode(ids.SiteB, 2), file)) })
+	}})))
+	require.NoError(t, node.Peer.storeFetchedFile(c.ctx, file.Key, false, func(origin pack.Origin) error {
+		return node.Quorum.writeToSite(c.ctx, file.Key, origin, file.data)
+	}))
+	c.requireDurable(ids.SiteA, file)
+	require.True(t, c.isRuledOut(node, file), "the file exists again after its 404")
 }

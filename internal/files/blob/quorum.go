@@ -57,7 +57,7 @@ type answerCounts struct {
 
 func (c *answerCounts) addAnswer(node ids.NodeID, value answer) {
 	if held, isDescription := decodeDescription(value); isDescription {
-		value = c.evidence.addCopy(held)
+		value = c.evidence.addCopy(held, hasPendingProof(value))
 	}
 	if !value.isHeld() {
 		c.negativeCount++

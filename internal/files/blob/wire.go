@@ -142,6 +142,7 @@ type lookup struct {
 	forbidsReuse bool
 	// checkID needs cluster version 6, unless it is ids.AnonymousCheck.
 	checkID ids.Check
+	proof   proofStep
 	// readTime and checkTimeout extend the timeout of the call, and are not sent.
 	readTime, checkTimeout time.Duration
 	stamp
@@ -159,6 +160,9 @@ const (
 	// With checkIDFlag, the check id (8 bytes) follows the keys.
 	checkIDFlag = 0x10
 	checkIDSize = 8
+	// With proofFlag, the proof's id (8 bytes) and isFinal (1 byte) end the lookup.
+	proofFlag = 0x08
+	proofSize = 9
 )
 
 func encodeLookup(request lookup) []byte {
@@ -180,10 +184,25 @@ func encodeLookup(request lookup) []byte {
 		payload[0] |= checkIDFlag
 		payload = binary.BigEndian.AppendUint64(payload, uint64(request.checkID))
 	}
+	if request.proof.id != 0 {
+		payload[0] |= proofFlag
+		payload = append(binary.BigEndian.AppendUint64(payload, request.proof.id), 0)
+		if request.proof.isFinal {
+			payload[len(payload)-1] = 1
+		}
+	}
 	return payload
 }
 
 func decodeLookup(payload []byte) (lookup, error) {
+	var proof proofStep
+	if end := len(payload) - proofSize; end > 0 && payload[0]&proofFlag != 0 {
+		finalByte := payload[len(payload)-1]
+		payload, proof = payload[:end], proofStep{binary.BigEndian.Uint64(payload[end:]), finalByte == 1}
+		if proof.id == 0 || finalByte > 1 {
+			return lookup{}, fmt.Errorf("lookup has invalid proof id %d or final byte %d", proof.id, finalByte)
+		}
+	}
 	var checkID ids.Check
 	if end := len(payload) - checkIDSize; end > 0 && payload[0]&checkIDFlag != 0 {
 		payload, checkID = payload[:end], ids.Check(binary.BigEndian.Uint64(payload[end:]))
@@ -195,7 +214,7 @@ func decodeLookup(payload []byte) (lookup, error) {
 		return lookup{}, fmt.Errorf("lookup has invalid length %d", len(payload))
 	}
 	request := lookup{
-		mode: lookupMode(payload[0] &^ (checksBytesFlag | renewsUploadFlag | forbidsReuseFlag | checkIDFlag)), stamp: decodeStamp(payload[1:]), checkID: checkID,
+		mode: lookupMode(payload[0] &^ (checksBytesFlag | renewsUploadFlag | forbidsReuseFlag | checkIDFlag | proofFlag)), stamp: decodeStamp(payload[1:]), checkID: checkID, proof: proof,
 		checksBytes: payload[0]&checksBytesFlag != 0, renewsUpload: payload[0]&renewsUploadFlag != 0, forbidsReuse: payload[0]&forbidsReuseFlag != 0,
 		waitMilliseconds: binary.BigEndian.Uint16(payload[1+stampSize:]),
 		keys:             make([]ids.FileKey, (len(payload)-lookupHeaderSize)/ids.FileKeyLength),
