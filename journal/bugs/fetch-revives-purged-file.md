@@ -14,4 +14,4 @@
 
 **Cost.** A fetch takes a round trip to the other site or a search of the shards. It also takes two more queries inside the site, one of them with a write. Uploads and the catch-up of hot files are unchanged.
 
-**What remains.** A purge and a download can fall between the last question and the renewal ([QF1](late-proof-revives-file.md)).
+A purge between the last question and the renewal was [QF1](late-proof-revives-file.md).

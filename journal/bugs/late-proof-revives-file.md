@@ -1,19 +1,33 @@
-# QF1: a file that is deleted between a proof and the write that relies on it exists again (open)
+# QF1: a file that was deleted between a proof and the write that relied on it existed again
 
 **Found by** reading the fixes of [PB6](fetch-revives-purged-file.md) and [PM2](handoff-uses-old-proof.md). It is shown on the file service alone, not on whole nodes.
 
-**Symptom.** A download gets 404 for the file of a purged envelope, and later downloads get 200 for one grace period. Nothing is lost.
+**Symptom.** A download got 404 for the file of a purged envelope, and later downloads got 200 for one grace period. Nothing was lost.
 
-**Cause.** A fetch renews its copies as uploads after a search has found that the file exists. A handoff writes a batch as uploads after such a proof. Nothing orders that write against a purge, a delete or a 404 in between.
-For a fetch of an evicted file, a purge and a download must fit into one search's reply and one message inside the site. For a handoff, a round of cleanup must fit too. A sweep of 15 purges over a promotion at a node with 250 ms of delay did not hit it.
+**Cause.** A fetch renews its copies as uploads after a search has found that the file exists. A handoff writes a batch as uploads after such a proof. Nothing ordered that write against a purge, a delete or a 404 in between.
 
-**Open.** No fix was built. These were considered:
+**Fix.** From cluster version 6, a proof is announced before its search, and no site rules the file out until the write has ended (`pending_proofs.go`). Such a download gets 503.
+A fetch takes a lease of 6 s on a write quorum, which every search intersects. A node applies the renewal only under that lease, so a late one changes nothing.
+A handoff marks the file on its own node, which searches ask as a holder. The mark has no part in the origins that other copies get, so it leaves no lasting 503.
+
+The file may still exist for one more grace period, as it would if the write had come just before the purge. But no 404 has preceded that.
+
+**Tests.** `TestPurgeAfterTheLastSearchOfAFetchStaysInEffect`, `TestRenewalAfterTheEndOfItsLeaseIsIgnored`, `TestDeleteBetweenTheProofAndTheWriteOfAHandoffStaysInEffect`.
+
+**Cost.** One more query inside the site per fetch that needs a proof, and per batch of a handoff. A purged file answers 503 instead of 404 during a fetch's search, or for 6 s if its node dies.
+A deleted file does so until 2.5 s after its handoff.
+
+**Rejected.**
 
 | Rule | Objection |
 | --- | --- |
-| Search, write the copies as uncertain, search again, renew | A purge during the write, which is long for a large file, gives 503 for a whole grace period. Each fetch takes another search. A download that reads the copies before the write and the shards after the purge still gives the 404. |
-| Write as deleted, and raise the copies to uncertain between two searches | That shortens the first window to one write. It needs a new kind of renewal, and two more rounds per fetch. The slow download remains. |
-| A node refuses the renewal of a copy that it has described as deleted | One renewed copy is a proof, and a download does not wait for a silent node. |
-| Never renew | Cleanup confirms the copies after its own search, with the same window, but the file would exist only until the next round. A fetched upload that no envelope lists would have no proof at this site. This is left to try for files that a reference has proven. |
+| Write the copies as uncertain, and search again | A purge during the write gives 503 for a whole grace period. |
+| A node refuses the renewal of a copy that it has described as deleted | The search that starts a promotion has done that too. |
+| Never renew a file that only a reference proves | Each create that names it would promote it again, until cleanup confirms the copies. |
 
-**Tests,** marked as known bugs. `TestPurgeAfterTheLastSearchOfAFetchStaysInEffect`, `TestDeleteBetweenTheProofAndTheWriteOfAHandoffStaysInEffect`.
+**What remains,** by the code only:
+
+- A search does not wait for a silent holder, and misses one that has not reported its group. The write of its handoff can follow that 404.
+- A node loses its leases in a restart. With a second node silent, a search then misses the proof.
+- Cleanup confirms copies, and repair writes confirmed ones, after a search that they do not announce.
+- A download can read the copies before the announcement, and the shards after the purge. That needs a referenced file that has no proof at either site and is not in this site's archive.
