@@ -15,7 +15,7 @@ and the next cleanup round deleted the file while the home waited for it. The sh
 
 **Cost.** A write that fails for a lost file searches once more for the files that it names.
 
-**What remains.** By the code, a bulk send can get that 503 if a whole round falls between its pin and its first row. Its repeat gets 422. A delay of 300 ms inside the site did not reproduce that.
+**What remains.** By the code, a bulk send can get that 503 if a whole round falls between its pin and its first row. Its repeat gets 422. A delay of 300 ms inside the site did not reproduce that. Nor did 540 bulk sends across the round of their documents, with delays of 1 to 101 ms.
 
 ## A fetch on a new cluster found too few nodes (PW2)
 
