@@ -303,8 +303,10 @@ type Marker struct {
 	Doubt TakeoverDoubt `protobuf:"varint,3,opt,name=doubt,proto3,enum=serafin.crosssite.v1.TakeoverDoubt" json:"doubt,omitempty"`
 	// On a Resync, the Recovery.own_doubts of its site.
 	DoubtedBirths []*BirthRange `protobuf:"bytes,4,rep,name=doubted_births,json=doubtedBirths,proto3" json:"doubted_births,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set on a doubtful Takeover from cluster version 6: both sites record the positions of the voided steps for the feed.
+	RecordsVoidedPositions bool `protobuf:"varint,5,opt,name=records_voided_positions,json=recordsVoidedPositions,proto3" json:"records_voided_positions,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Marker) Reset() {
@@ -363,6 +365,13 @@ func (x *Marker) GetDoubtedBirths() []*BirthRange {
 		return x.DoubtedBirths
 	}
 	return nil
+}
+
+func (x *Marker) GetRecordsVoidedPositions() bool {
+	if x != nil {
+		return x.RecordsVoidedPositions
+	}
+	return false
 }
 
 // BirthRange selects the envelopes of one origin that were born after after_position and up to last_position.
@@ -1499,12 +1508,13 @@ var File_internal_records_crosssite_crosssite_proto protoreflect.FileDescriptor
 
 const file_internal_records_crosssite_crosssite_proto_rawDesc = "" +
 	"\n" +
-	"*internal/records/crosssite/crosssite.proto\x12\x14serafin.crosssite.v1\"\xde\x01\n" +
+	"*internal/records/crosssite/crosssite.proto\x12\x14serafin.crosssite.v1\"\x98\x02\n" +
 	"\x06Marker\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .serafin.crosssite.v1.MarkerKindR\x04kind\x12\x1a\n" +
 	"\bargument\x18\x02 \x01(\x04R\bargument\x129\n" +
 	"\x05doubt\x18\x03 \x01(\x0e2#.serafin.crosssite.v1.TakeoverDoubtR\x05doubt\x12G\n" +
-	"\x0edoubted_births\x18\x04 \x03(\v2 .serafin.crosssite.v1.BirthRangeR\rdoubtedBirths\"p\n" +
+	"\x0edoubted_births\x18\x04 \x03(\v2 .serafin.crosssite.v1.BirthRangeR\rdoubtedBirths\x128\n" +
+	"\x18records_voided_positions\x18\x05 \x01(\bR\x16recordsVoidedPositions\"p\n" +
 	"\n" +
 	"BirthRange\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12%\n" +

@@ -72,6 +72,8 @@ const (
 	prefixExpress = 'x'
 	// prefixExpressEnvelope and an envelope key exist from its first express copy until the mirror passes one.
 	prefixExpressEnvelope = 'y'
+	// prefixVoidedPosition, a tenant, a site and a position in its log exist once a doubtful Takeover has voided or skipped that step.
+	prefixVoidedPosition = 'z'
 	// prefixOutline, an envelope key and a version map to the outline of that step. A seeded group derives them itself.
 	prefixOutline = 'O'
 	// prefixPurgeTime and a Unix time in seconds exist if this site applied a purge in that second.
@@ -85,7 +87,10 @@ const (
 )
 
 // seededPrefixes holds, in order, the rows that are equal at both sites. A snapshot for the peer copies them.
-var seededPrefixes = slices.Concat([]byte{prefixCustody, prefixCustodyChange, prefixEnvelopeCount, prefixFileRank}, version4SeededPrefixes)
+var seededPrefixes = slices.Concat(version5SeededPrefixes, []byte{prefixVoidedPosition})
+
+// version5SeededPrefixes holds those that exist before clusterversion.CorrectedRules.
+var version5SeededPrefixes = slices.Concat([]byte{prefixCustody, prefixCustodyChange, prefixEnvelopeCount, prefixFileRank}, version4SeededPrefixes)
 
 // version4SeededPrefixes holds those that exist before clusterversion.ExtendedRules.
 var version4SeededPrefixes = []byte{prefixCheckpoint, prefixExpiry, prefixStep, prefixReference, prefixFeed, prefixList, prefixFork, prefixBranch, prefixTakeover, prefixVoidedCreate}

@@ -67,6 +67,9 @@ func (f *feedServer) answerFeedEnd(o *operation) {
 	waiter.onFinal = func() {
 		page := &FeedPage{}
 		f.locateCursor(&FeedRequest{Tenant: tenant[:]}, ends, page)
+		for _, logSite := range [...]ids.Site{ids.SiteA, ids.SiteB} {
+			page.Ranges = extendVoidedRange(f.machine.storage, page.Ranges, tenant, logSite, 1)
+		}
 		f.operations.finishOperation(o, &Result{FeedPage: page})
 	}
 	f.operations.addFinalityWaiter(waiter)

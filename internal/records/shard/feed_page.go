@@ -71,6 +71,7 @@ func (p *feedPager) scanLog(site ids.Site) []*FeedEvent {
 		p.page.SettledPurgeSites = append(p.page.SettledPurgeSites, uint32(site))
 	}
 	p.recordLostRange(site)
+	p.recordVoidedRange(site)
 	afterPosition := max(p.positions[site], p.getDeferredRange(site).GetLastPosition())
 	events := slices.Concat(purges, p.scanDeferredRange(site), scanFeedRows(p.machine.storage, p.tenant, site, afterPosition, int(p.request.Limit)+1))
 	return slices.DeleteFunc(events, func(event *FeedEvent) bool { return p.isWithheld(site, event.Position) })

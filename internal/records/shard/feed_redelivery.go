@@ -38,14 +38,17 @@ func (p *feedPager) findLostRange(row *FeedRow) *FeedRange {
 // not known to be committed, and an election separates it from the cursor's last event.
 func (p *feedPager) findEarlierDelivery(event *FeedEvent) (isPossible, isCertain bool) {
 	row := event.Row
-	lost := p.findLostRange(row)
-	if event.isPurge() || lost == nil {
+	lost, isDeliveredBeforeTakeover := p.findLostRange(row), p.hasDeliveredVoidedStep(row)
+	if event.isPurge() || lost == nil && !isDeliveredBeforeTakeover {
 		return false, false
 	}
 	key := joinEnvelopeKey(p.tenant, row.EnvelopeSuffix)
 	if len(p.machine.readBranchSteps(key)) > 0 {
 		// The cursor may have delivered another branch since. Only the repeat shows which one the operator has chosen.
 		return false, false
+	}
+	if isDeliveredBeforeTakeover {
+		return true, true
 	}
 	if age := lost.LastTimeUnixMicro - row.TimeUnixMicro; age >= 0 && age < CursorTimeUnit {
 		return true, true

@@ -64,6 +64,9 @@ func (m *machine) ingestEntry(entry *Entry, peer *crosssite.Confirmation, isSkip
 		if entry.IsWithdrawable {
 			m.recordVoidedCreate(ids.EnvelopeKey(entry.EnvelopeKey), entry.Step)
 		}
+		if m.header.RecordsVoidedPositions && m.header.Protocol.MergesSkippedSteps() {
+			m.recordVoidedPosition(entry)
+		}
 		return m.mergeSkippedStep(entry, m.header.Protocol.TakeoverDoubt, m.header.Protocol.CanAppendStep)
 	}
 	if entry.IsWithdrawable || entry.HasPrecedence {
@@ -139,6 +142,9 @@ func (m *machine) voidSteps(takeover *crosssite.Marker) {
 		} else if entry.Step != nil && (!entry.IsWithdrawable || m.header.Protocol.KeptPosition == 0) {
 			if target := m.histories.getCompactHistory(ids.EnvelopeKey(entry.EnvelopeKey)); !m.header.Protocol.ExemptsEnvelope(takeover, target.getBirth()) {
 				m.retainVoidedStep(entry, position+1+uint64(index), takeover.Doubt)
+				if takeover.RecordsVoidedPositions {
+					m.recordVoidedPosition(entry)
+				}
 				m.voidStep(target, mustDecode[StoredStep](entry.Step).Position)
 			}
 		}

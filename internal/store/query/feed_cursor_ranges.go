@@ -8,7 +8,7 @@ import (
 	"serafin.example/store/internal/records/shard"
 )
 
-// The first number of an encoded range has these fields, from its lowest bit.
+// The first number of an encoded range has these fields, from its lowest bit. The shard is relative to that of the previous range.
 const (
 	rangeSiteBit            = 1
 	rangeExcludesCreatesBit = 2
@@ -20,10 +20,10 @@ const (
 // position, its length and its time in units.
 func (c feedCursor) encodeRanges() []byte {
 	var encoded []byte
-	rangeCount := uint64(0)
+	rangeCount, previousID := uint64(0), 0
 	for id, ranges := range c.ranges {
 		for _, r := range ranges.GetRanges() {
-			flags := uint64(id)<<rangeShardShift | uint64(r.Kind)<<rangeKindShift | uint64(r.Site)
+			flags := uint64(id-previousID)<<rangeShardShift | uint64(r.Kind)<<rangeKindShift | uint64(r.Site)
 			if r.ExcludesCreates {
 				flags |= rangeExcludesCreatesBit
 			}
@@ -33,7 +33,7 @@ func (c feedCursor) encodeRanges() []byte {
 			} {
 				encoded = binary.AppendUvarint(encoded, number)
 			}
-			rangeCount++
+			rangeCount, previousID = rangeCount+1, id
 		}
 	}
 	if rangeCount == 0 {
@@ -49,12 +49,14 @@ func (c feedCursor) decodeRanges(payload []byte) []byte {
 		return nil
 	}
 	clear(c.ranges)
+	id := uint64(0)
 	for range counts[0] {
 		var fields []uint64
-		if fields, payload = cutUvarints(payload, 5); fields == nil || fields[0]>>rangeShardShift >= uint64(len(c.ranges)) {
+		if fields, payload = cutUvarints(payload, 5); fields == nil || id+fields[0]>>rangeShardShift >= uint64(len(c.ranges)) {
 			return nil
 		}
-		id, firstPosition := fields[0]>>rangeShardShift, fields[1]<<positionSplitBits|fields[2]
+		id += fields[0] >> rangeShardShift
+		firstPosition := fields[1]<<positionSplitBits | fields[2]
 		decoded := &shard.FeedRange{
 			Kind: shard.FeedRangeKind(fields[0] % (1 << rangeShardShift) >> rangeKindShift), Site: uint32(fields[0] & rangeSiteBit), ExcludesCreates: fields[0]&rangeExcludesCreatesBit != 0,
 			FirstPosition: firstPosition, LastPosition: firstPosition + fields[3], LastTimeUnixMicro: int64(fields[4] * cursorTimeUnit),

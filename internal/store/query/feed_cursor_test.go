@@ -70,6 +70,7 @@ func TestCursorWithEveryKindOfRangeIsDecodedAndBounded(t *testing.T) {
 			{Kind: shard.FeedRangeKind_FEED_RANGE_KIND_DEFERRED, FirstPosition: position, LastPosition: position + 1000, ExcludesCreates: true},
 			{Kind: shard.FeedRangeKind_FEED_RANGE_KIND_UNCHECKED, Site: 1, FirstPosition: position, LastPosition: position + rangeLength},
 			{Kind: shard.FeedRangeKind_FEED_RANGE_KIND_LOST, FirstPosition: 200_000_000, LastPosition: 200_000_000 + rangeLength, LastTimeUnixMicro: seenTime},
+			{Kind: shard.FeedRangeKind_FEED_RANGE_KIND_VOIDED, FirstPosition: position, LastPosition: position + rangeLength},
 		}}
 	}
 	text := original.encodeText(cursorScope{})

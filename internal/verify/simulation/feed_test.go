@@ -28,6 +28,7 @@ type feedConsumer struct {
 	*world
 	site   *site
 	cursor [2]uint64
+	times  [2]int64
 	ranges *shard.FeedRanges
 	// hasDuplicateOf has an entry for each envelope whose create was delivered.
 	hasDuplicateOf map[ids.EnvelopeKey]bool
@@ -45,7 +46,7 @@ func (c *feedConsumer) requestPage(mode shard.FeedMode) {
 	if c.isFaultPhase() || mode == shard.FeedMode_FEED_MODE_READ {
 		timeout = 300 * time.Millisecond
 	}
-	request := &shard.FeedRequest{Mode: mode, Tenant: tenant[:], AfterPositions: c.cursor[:], Ranges: c.ranges, Limit: drawElement[uint32](c.scheduler, 2, 50)}
+	request := &shard.FeedRequest{Mode: mode, Tenant: tenant[:], AfterPositions: c.cursor[:], AfterTimes: c.times[:], Ranges: c.ranges, Limit: drawElement[uint32](c.scheduler, 2, 50)}
 	c.startCall(c.site, c.site, &shard.Call{FeedRequest: request}, timeout, c.checkFinality, func(reply *shard.Reply, _ error) {
 		page := reply.GetFeedPage()
 		c.ranges = cmp.Or(page.GetRanges(), c.ranges)
@@ -106,6 +107,15 @@ func (c *feedConsumer) consumeEvent(delivered *shard.FeedEvent) {
 	}
 	if version > 1 && c.isMissing(c.oracle.chainsByPosition[position][version-2]) {
 		c.failCheck("feed order", "version %d of %v arrives before version %d", version, keyDescription(key), version-1)
+	}
+	if delivered.IsSkipped {
+		if !c.isDelivered[logPosition{ids.Site(delivered.Row.OriginalSite), delivered.Row.OriginalPosition}] {
+			c.failCheck("feed order", "version %d of %v is skipped, but was not delivered", version, keyDescription(key))
+		}
+		c.coverage["skipped event"]++
+	}
+	if position.position > c.cursor[position.site] {
+		c.times[position.site] = delivered.Row.GetAppendTime()
 	}
 	c.isDelivered[position], c.cursor[position.site] = true, max(c.cursor[position.site], position.position)
 	if delivered.Row.OriginalPosition != 0 {

@@ -22,6 +22,8 @@ type diskState struct {
 	voterReturnTime time.Duration
 	// isHeardUntilStop gives the disks the verdict current, even with isRollbackUndetected.
 	isHeardUntilStop, isRollbackUndetected bool
+	// mayRetire marks old disks without isRestored that the comparison of logs may find outdated.
+	mayRetire bool
 }
 
 func (d *diskState) isRecovering() bool { return d.isRestored || d.sources != nil }
@@ -113,7 +115,7 @@ func (p *process) IsPeerDeclaredDestroyed() bool { return false }
 
 func (p *process) RetireGroup() {
 	s := p.site
-	if s.group == p.group && !p.disks.isRestored {
+	if s.group == p.group && !p.disks.isRestored && !p.disks.mayRetire {
 		p.failCheck("the right site stays", "%s retires a group that was not restored", p)
 	}
 	p.schedule(p.drawQuorumDelay(), func() {

@@ -9,7 +9,6 @@ import (
 
 	"serafin.example/store/internal/base/ids"
 	"serafin.example/store/internal/records/shard"
-	"serafin.example/store/test/knownbug"
 )
 
 // timedCursor is a chain of cursors with times, as the API has them. A lost cursor gets no event.
@@ -18,10 +17,11 @@ type timedCursor struct {
 	times     [2]int64
 	ranges    *shard.FeedRanges
 	viewCount int
+	limit     uint32
 }
 
 func (c *timedCursor) readPage(source *site, done func()) {
-	request := &shard.FeedRequest{Mode: shard.FeedMode_FEED_MODE_READ, Tenant: tenant[:], AfterPositions: c.positions[:], AfterTimes: c.times[:], Ranges: c.ranges, Limit: 50}
+	request := &shard.FeedRequest{Mode: shard.FeedMode_FEED_MODE_READ, Tenant: tenant[:], AfterPositions: c.positions[:], AfterTimes: c.times[:], Ranges: c.ranges, Limit: c.limit}
 	source.startCall(source, source, &shard.Call{FeedRequest: request}, time.Second, func(*shard.Reply) {}, func(reply *shard.Reply, _ error) {
 		defer done()
 		page := reply.GetFeedPage()
@@ -41,11 +41,16 @@ func (c *timedCursor) readPage(source *site, done func()) {
 	})
 }
 
+// pollPages reads a page at source every millisecond.
+func (c *timedCursor) pollPages(source *site) {
+	c.readPage(source, func() { source.schedule(time.Millisecond, func() { c.pollPages(source) }) })
+}
+
 // The cursor has passed a view and a later create. The doubtful Takeover voids only the view, which the merge appends again.
+// Cursors that start after the Takeover pass the voided position without its event, and must get the merged step.
 func TestStepThatADoubtfulTakeoverSkipsIsDeliveredOnce(t *testing.T) {
-	knownbug.ExpectFailure(t, "PF11", "the view arrives twice")
 	for seed := uint64(1); seed <= 40; seed++ {
-		w, cursor, readDelay := newWorld(seed, nil), &timedCursor{}, time.Duration(seed%8)*time.Millisecond
+		w, cursor, readDelay := newWorld(seed, nil), &timedCursor{limit: 50}, time.Duration(seed%8)*time.Millisecond
 		w.profile.faultPhaseDuration, w.profile.triggerRate = 0, 0
 		home := w.drawSite()
 		restored := home.getPeer()
@@ -60,7 +65,7 @@ func TestStepThatADoubtfulTakeoverSkipsIsDeliveredOnce(t *testing.T) {
 		restoreSite := func() {
 			home.stopSite()
 			restored.restoreGroup(backup)
-			restored.group.disks, restored.loss.isUnnoticed = diskState{isHeardUntilStop: true, isRollbackUndetected: true}, false
+			restored.group.disks, restored.loss.isUnnoticed = diskState{isHeardUntilStop: true, isRollbackUndetected: true, mayRetire: true}, false
 		}
 		w.workload.sendWrite(restored, w.workload.newView(key)).done = func(*shard.Result) {
 			w.schedule(readDelay, func() { cursor.readPage(restored, func() { w.schedule(time.Microsecond, restoreSite) }) })
@@ -68,11 +73,17 @@ func TestStepThatADoubtfulTakeoverSkipsIsDeliveredOnce(t *testing.T) {
 		w.advanceTime(17*time.Millisecond + readDelay)
 		w.workload.sendWrite(home, w.workload.newCreateWithoutFiles())
 		w.waitUntil("takeover", recoveryTimeout, func() string { return describeIf(!restored.getView().header.Protocol.IsSkipping, "no takeover") })
+		laterCursors := []*timedCursor{{limit: 1}, {limit: 1}}
+		laterCursors[0].pollPages(home)
+		laterCursors[1].pollPages(restored)
 		home.startSite()
 		w.awaitConvergence()
 		w.advanceTime(operationTimeout)
 		cursor.readPage(restored, func() {})
 		w.advanceTime(operationTimeout)
 		require.LessOrEqual(t, cursor.viewCount, 1, "the view arrives twice with seed %d", seed)
+		for index, later := range laterCursors {
+			require.Equal(t, len(home.getView().readEnvelope(key).steps)-1, later.viewCount, "views of later cursor %d with seed %d", index, seed)
+		}
 	}
 }
