@@ -14,7 +14,7 @@ The checker's tolerance is removed.
 
 **Cost.** A new cursor format and one field in a restored step, from cluster version 6. The 400 follows the merge of a damaged disk, or of the last entries of one that stopped before the cursor's last event.
 
-**What remains.** A step still comes twice, with one id, if its row was removed without a re-seeding: the chosen branch of a fork, where the repeat tells the consumer the result, and a step that a site on old disks
-had confirmed, forgotten and then skipped in a doubtful takeover. A cursor that passed the position before the removal equals one that passed it afterwards. The second case is [PF11](skipped-step-is-delivered-twice.md).
+**What remains.** A step still comes twice, with one id, if its row was removed without a re-seeding: the chosen branch of a fork, where the repeat tells the consumer the result.
+A step that a doubtful takeover has skipped is the subject of [PF11](skipped-step-is-delivered-twice.md).
 
 **Tests.** `TestRecoveredStepIsDeliveredOnceInAChainOfCursors`, `TestCursorSkipsOnlyTheRecoveredStepsThatItHasDelivered`, `TestRestoredStepIsSkippedOnlyWithProofOfItsDelivery`.

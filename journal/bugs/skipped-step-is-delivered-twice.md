@@ -1,20 +1,32 @@
-# PF11: the feed repeats a step that a doubtful takeover has skipped
+# PF11 and QX1: the feed repeats a step that a doubtful takeover has skipped
 
-**Found by** the developer of [NI1](recovered-step-is-delivered-twice.md), a model, by reading. Another model reproduced it in the simulation.
+**Found by** the developer of [NI1](recovered-step-is-delivered-twice.md), a model, by reading. Another model reproduced it in the simulation. The developer of the fix, a model, found QX1 by reading.
 
-**Symptom.** A consumer reads a step and a later create of the same log, whose confirmations are still in flight. Both sites stop, and the one that had confirmed them returns first, on old disks that nothing detects, and takes over. The consumer gets the step again, with the same id.
-A cursor that ends at the step gets 400 instead.
+**Symptom.** A consumer reads a step and a later create of the same log, whose confirmations are still in flight. Both sites stop, and the one that had confirmed them returns first, on old disks that nothing detects, and takes over. The consumer got the step again, with the same id.
+A cursor that ends at the step gets 400 instead, as the manual allows.
 
-**Cause.** The `Takeover` voids the step and keeps the create, and the merge appends the step at a new position. No re-seeding tells the cursor that it has passed a lost row.
+**Cause.** The `Takeover` voids the step and keeps the create, and the merge appends the step at a new position. A cursor that had passed the position before the removal equalled one that passed it afterwards.
 
-**Not fixed.** A cursor that passed the position before the removal equals one that passed it afterwards, so skipping the step would lose an event of the second. Each site would have to add the removed positions to every cursor that passes them,
-and a cursor that lacks them for another reason would lose events.
+**Fix.** Each site records the position in the command that voids or skips the step. A cursor that has yet to pass a recorded position gets it in its *voided range*, and so does `cursor=now`.
+A cursor that has passed the position outside that range has delivered the step, and skips the merged one, unless the step is newer than the cursor's last event of that log.
 
-Two more designs were examined on paper, and neither was built.
+A site that passes a position without recording it would make its peer skip an undelivered event. So a flag in the `Takeover` decides for both sites, and is set from cluster version 6. A re-seeding copies the records.
+
+**Cost.** One permanent row for each such step. The cursors of its tenant that had not passed it keep one more range for that shard, of about 10 characters. No other cursor changes, except that
+the shard of a range is now relative to the previous one, which keeps four ranges within 80 characters.
+
+**What remains (QX1).** These cases still repeat the step, with one id:
+
+- A cursor has one voided range per log. If it has one from an earlier takeover, and has delivered only some of the steps of a second, the range grows over those. A range per takeover would have no bound on its length.
+- A cursor ends at the step, and its tenant has no earlier event in that log since the last re-seeding. It moves back and passes the position again. This case was found by reading and has no test.
+- The takeover precedes cluster version 6, or the step had been restored before.
+
+**Designs that were not built.**
 
 | Design | Result |
 | --- | --- |
 | The merged step keeps its feed row at the original position | Its origin ingests the `Takeover` before the merge, and a cursor that passes the position meanwhile would lose the event. Withholding the later rows hides acknowledged creates for as long as the peer is gone. |
-| Every cursor names the last `Takeover` that its issuer knew. A site that knows a later, doubtful one gives the cursor a lost range after that marker's argument. | No flaw was found, and a cursor without the field only gets the repeat. It changes the format and length of every cursor, and needs a proof of delivery as in NI1. This is the one to try. |
+| Every cursor names the last `Takeover` that its issuer knew | It carries the same information, but lengthens the cursors of all tenants. |
 
-**Test.** `TestStepThatADoubtfulTakeoverSkipsIsDeliveredOnce` is expected to fail.
+**Tests.** `TestStepThatADoubtfulTakeoverSkipsIsDeliveredOnce`, `TestVoidedStepIsSkippedOnlyIfTheCursorHasDeliveredIt`. The simulation's consumer now sends times, and fails on a skipped event that it has not received.
+`TestStepThatASecondDoubtfulTakeoverSkipsIsDeliveredOnce` is expected to fail.

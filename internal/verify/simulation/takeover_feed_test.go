@@ -41,9 +41,9 @@ func (c *timedCursor) readPage(source *site, done func()) {
 	})
 }
 
-// pollPages reads a page at source every millisecond.
-func (c *timedCursor) pollPages(source *site) {
-	c.readPage(source, func() { source.schedule(time.Millisecond, func() { c.pollPages(source) }) })
+// pollPages reads a page every millisecond, alternately at source and at nextSource.
+func (c *timedCursor) pollPages(source, nextSource *site) {
+	c.readPage(source, func() { source.schedule(time.Millisecond, func() { c.pollPages(nextSource, source) }) })
 }
 
 // The cursor has passed a view and a later create. The doubtful Takeover voids only the view, which the merge appends again.
@@ -73,15 +73,18 @@ func TestStepThatADoubtfulTakeoverSkipsIsDeliveredOnce(t *testing.T) {
 		w.advanceTime(17*time.Millisecond + readDelay)
 		w.workload.sendWrite(home, w.workload.newCreateWithoutFiles())
 		w.waitUntil("takeover", recoveryTimeout, func() string { return describeIf(!restored.getView().header.Protocol.IsSkipping, "no takeover") })
-		laterCursors := []*timedCursor{{limit: 1}, {limit: 1}}
-		laterCursors[0].pollPages(home)
-		laterCursors[1].pollPages(restored)
+		laterCursors := []*timedCursor{{limit: 1}, {limit: 1}, {limit: 1}}
+		laterCursors[0].pollPages(home, home)
+		laterCursors[1].pollPages(restored, restored)
+		laterCursors[2].pollPages(home, restored)
 		home.startSite()
 		w.awaitConvergence()
 		w.advanceTime(operationTimeout)
+		cursorAtHome := *cursor
 		cursor.readPage(restored, func() {})
+		cursorAtHome.readPage(home, func() {})
 		w.advanceTime(operationTimeout)
-		require.LessOrEqual(t, cursor.viewCount, 1, "the view arrives twice with seed %d", seed)
+		require.LessOrEqual(t, max(cursor.viewCount, cursorAtHome.viewCount), 1, "the view arrives twice with seed %d", seed)
 		for index, later := range laterCursors {
 			require.Equal(t, len(home.getView().readEnvelope(key).steps)-1, later.viewCount, "views of later cursor %d with seed %d", index, seed)
 		}
