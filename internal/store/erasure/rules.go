@@ -56,11 +56,11 @@ type progress struct {
 	GraceWait graceWait `json:"grace_wait,omitzero"`
 }
 
-// graceWait means that the files of the purges before StartTime have no grace period once the store's clock has reached EndTime.
-// A crash or a restore that sets that clock back only lengthens the wait.
+// graceWait means that the files of the purges before StartTime have no grace period once the store's clock is one grace period
+// past StoreTime. That period is a setting, which a restart can change.
 type graceWait struct {
 	StartTime time.Time `json:"start_time"`
-	EndTime   time.Time `json:"end_time"`
+	StoreTime time.Time `json:"store_time"`
 }
 
 // inheritWatermark completes what a starting node has read. Without a watermark, a disk that is not new may hold any purge.
@@ -105,15 +105,18 @@ type cleanupTracker struct {
 	cleanedBefore time.Time
 
 	startTime time.Time
-	// graceEndTime is zero until the first round has ended. It is a time of the store's clock, by which a pass exempts recent uploads, and which stops while the machine is suspended.
-	graceEndTime time.Time
+	// graceStartTime is zero until the first round has ended. It is a time of the store's clock, by which a pass exempts recent uploads, and which stops while the machine is suspended.
+	graceStartTime time.Time
 	// awaitedRoundCount is 0 during the grace period.
 	awaitedRoundCount uint64
 }
 
-// resumeTracker continues after a restart. wait may be zero.
-func resumeTracker(wait graceWait) cleanupTracker {
-	return cleanupTracker{startTime: wait.StartTime, graceEndTime: wait.EndTime}
+// resumeTracker continues after a restart. wait may be zero. A crash can set the store's clock back to openTime, which no stored upload follows.
+func resumeTracker(wait graceWait, openTime time.Time) cleanupTracker {
+	if openTime.Before(wait.StoreTime) {
+		wait.StoreTime = openTime
+	}
+	return cleanupTracker{startTime: wait.StartTime, graceStartTime: wait.StoreTime}
 }
 
 // observeRounds calls isSiteSettled only after the second round.
@@ -122,9 +125,9 @@ func (t *cleanupTracker) observeRounds(now, storeTime time.Time, roundCount uint
 	// A recovered site map may count from an earlier value, and the time may have been set back.
 	case t.startTime.IsZero() || roundCount+roundsPerWait < t.awaitedRoundCount || now.Before(t.startTime):
 		*t = cleanupTracker{cleanedBefore: t.cleanedBefore, startTime: now, awaitedRoundCount: roundCount + roundsPerWait}
-	case roundCount < t.awaitedRoundCount || storeTime.Before(t.graceEndTime):
-	case t.graceEndTime.IsZero():
-		t.graceEndTime, t.awaitedRoundCount = storeTime.Add(gracePeriod), 0
+	case roundCount < t.awaitedRoundCount || storeTime.Before(t.graceStartTime.Add(gracePeriod)):
+	case t.graceStartTime.IsZero():
+		t.graceStartTime, t.awaitedRoundCount = storeTime, 0
 	case t.awaitedRoundCount == 0:
 		t.awaitedRoundCount = roundCount + roundsPerWait
 	case isSiteSettled():

@@ -63,7 +63,7 @@ func TestSuspensionDoesNotEndTheGracePeriodOfTheCleanupTracker(t *testing.T) {
 }
 
 func TestResumedTrackerAwaitsTheStoreClockAndFurtherRounds(t *testing.T) {
-	tracker := resumeTracker(graceWait{StartTime: getDay(0), EndTime: getDay(2)})
+	tracker := resumeTracker(graceWait{StartTime: getDay(0), StoreTime: getDay(1)}, getDay(1))
 	for index, step := range []struct {
 		storeDay   int
 		roundCount uint64
@@ -74,6 +74,24 @@ func TestResumedTrackerAwaitsTheStoreClockAndFurtherRounds(t *testing.T) {
 	}
 	tracker.observeRounds(getDay(50), getDay(3), 32, day, func() bool { return true })
 	require.Equal(t, getDay(0), tracker.cleanedBefore)
+}
+
+func TestResumedTrackerWaitsForOneCurrentGracePeriodAtMost(t *testing.T) {
+	for name, test := range map[string]struct{ openDay, graceDayCount, expectedDay int }{
+		"longer grace period":        {21, 5, 25},
+		"crash without a file write": {3, 2, 5},
+	} {
+		tracker := resumeTracker(graceWait{StartTime: getDay(0), StoreTime: getDay(20)}, getDay(test.openDay))
+		storeDay, roundCount := test.openDay-1, uint64(0)
+		for tracker.cleanedBefore.IsZero() {
+			storeDay++
+			for range 3 {
+				roundCount += roundsPerWait
+				tracker.observeRounds(getDay(50), getDay(storeDay), roundCount, time.Duration(test.graceDayCount)*day, func() bool { return true })
+			}
+		}
+		require.Equal(t, test.expectedDay, storeDay, name)
+	}
 }
 
 func TestSiteWatermark(t *testing.T) {

@@ -141,7 +141,7 @@ func New(options Options) *Service {
 
 // Run returns when ctx has ended.
 func (s *Service) Run(ctx context.Context) {
-	tracker := resumeTracker(s.graceWait) // Only this goroutine changes it.
+	tracker := resumeTracker(s.graceWait, s.options.Packs.GetOpenTime()) // Only this goroutine changes it.
 	var passes sync.WaitGroup
 	defer passes.Wait()
 	passes.Go(func() { s.runPasses(ctx) })
@@ -150,8 +150,8 @@ func (s *Service) Run(ctx context.Context) {
 		if now, isCertain := s.options.ReadTime(); isCertain {
 			tracker.observeRounds(now, s.options.OverdueFiles.GetStoreTime(), s.options.SiteMap.GetMap().GetCleanupRoundCount(), s.options.GracePeriod, func() bool { return s.options.IsSiteSettled(ctx) })
 		}
-		if !tracker.graceEndTime.IsZero() {
-			s.storeGraceWait(graceWait{tracker.startTime, tracker.graceEndTime})
+		if !tracker.graceStartTime.IsZero() {
+			s.storeGraceWait(graceWait{tracker.startTime, tracker.graceStartTime})
 		}
 		s.mutex.Lock()
 		s.cleanedBefore = tracker.cleanedBefore
