@@ -1,4 +1,4 @@
-# QH2, QD1, QD2: parallel signers who each replaced their own shown copy both succeeded
+# QH2, QD1, QD2, QI1, QI2: parallel signers who each replaced their own shown copy both succeeded
 
 **Found by** a model, by reading the fixes of [shown copies](shown-copy-blocks-signed-version.md). Another model reproduced it in virtual time. The rules of release 0.3 have it too.
 
@@ -11,7 +11,11 @@ The same happened if only one of them named a copy, and the other the original.
 The step gets 409 if the name has had a new file since, and otherwise also replaces the earlier files of the name.
 
 An independent tester of that fix, a model, got both signatures through again on processes: after a view had refreshed its copy with `replaces` (QD1), and after the first signature had attached the copy as evidence (QD2).
-One flag had meant both "counts as new when it is signed" and "is a copy of another document", and either step cleared it. Content now stays a copy from its first view until it gets a name of the create, and so does a view's successor of a copy.
+One flag had meant both "counts as new when it is signed" and "is a copy of another document", and either step cleared it. Content now stays a copy from its first view until it gets a name of the create.
+
+That second fix had exempted a view's successor of a document, and had left the other meaning of the flag alone. The next tester used both: a signature that attached a refreshed copy as the document did not replace the original (QI1),
+and the refresh of a copy with the original's bytes was no copy (QI2). The exemption is gone, and a view's file with `replaces` is a shown copy if it replaces one, or has a name that only copies have had.
+These rules infer from names what a client means, and each round of testers has found a further case. Only one name per document with `replaces` on every signature needs no inference.
 
 **Tests.** `TestShownCopyStaysACopyAfterARefreshOrAsEvidence`, `TestOneOfTwoSignersOfShownCopiesWins` and `TestShownCopyIsStaleOnceItsDocumentHasChanged` fail without the fix. `TestDocumentsThatShareANameAreReplacedSeparately` guards its limits.
 The history checker lacks the rule, because its workload never names a shown copy.

@@ -32,7 +32,7 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, requestsByVersion
 	versions.contentsByName, versions.isNameGuarded = map[string][]ids.Hash{}, map[string]bool{}
 	versions.documentNames, versions.isInitialName, versions.isShownCopy = map[ids.Hash][]string{}, map[string]bool{}, map[ids.Hash]bool{}
 	versions.hasOnlyLaterNames, versions.firstStepVersions, versions.newestByName = map[ids.Hash]bool{}, map[ids.Hash]uint32{}, map[string]replacement{}
-	versions.beganAsCopy = map[ids.Hash]bool{}
+	versions.beganAsCopy, versions.isCopyName = map[ids.Hash]bool{}, map[string]bool{}
 	// The result must not depend on which of the requests the caller has stripped.
 	for stepVersion, request := range requestsByVersion {
 		versions.applyFiles(request.StripText(), stepVersion)
@@ -84,8 +84,10 @@ type fileVersions struct {
 	isInitialName map[string]bool
 	// isShownCopy is true for content that only views have attached, under other names than the initial ones, and that no file has replaced by its precondition.
 	isShownCopy map[ids.Hash]bool
-	// beganAsCopy is true for content that a view has first attached, as no successor of a document, and that has had no initial name.
+	// beganAsCopy is true for content that a view has first attached, and that has had no initial name.
 	beganAsCopy map[ids.Hash]bool
+	// isCopyName is true for a name that only shown copies have had.
+	isCopyName map[string]bool
 	// hasOnlyLaterNames is true for content that has had no initial name, and no part in a precondition that changes a version.
 	hasOnlyLaterNames map[ids.Hash]bool
 	// firstStepVersions has the step that first attached each content. A copy lacks the signatures of all later steps.
@@ -181,20 +183,20 @@ func (v fileVersions) isNewDocument(request *Request, file *File) bool {
 
 // isDocument is false for a file of request that may be only the copy that a party was shown.
 func (v fileVersions) isDocument(request *Request, file *File) bool {
-	return request.Type != StepType_STEP_TYPE_VIEW || v.isInitialName[file.Name] || file.changesVersion()
+	refreshesCopy := v.isCopyName[file.Name] || v.beganAsCopy[toHash(file.Replaces)]
+	return request.Type != StepType_STEP_TYPE_VIEW || v.isInitialName[file.Name] || file.changesVersion() && !refreshesCopy
 }
 
 // recordShownCopies lets each content be a shown copy until its first use as a document.
 func (v fileVersions) recordShownCopies(request *Request, stepVersion uint32) {
 	for _, file := range request.Files {
-		hash := toHash(file.Sha256)
+		hash, isDocument := toHash(file.Sha256), v.isDocument(request, file)
 		isShownCopy, isKnown := v.isShownCopy[hash]
-		v.isShownCopy[hash] = (isShownCopy || !isKnown) && !v.isDocument(request, file)
+		v.isShownCopy[hash] = (isShownCopy || !isKnown) && !isDocument
+		isCopyName, isKnown := v.isCopyName[file.Name]
+		v.isCopyName[file.Name] = (isCopyName || !isKnown) && !isDocument
 		beganAsCopy, isKnown := v.beganAsCopy[hash]
-		if !isKnown {
-			beganAsCopy = request.Type == StepType_STEP_TYPE_VIEW && (!file.changesVersion() || v.beganAsCopy[toHash(file.Replaces)])
-		}
-		v.beganAsCopy[hash] = beganAsCopy && !v.isInitialName[file.Name]
+		v.beganAsCopy[hash] = (beganAsCopy || !isKnown && request.Type == StepType_STEP_TYPE_VIEW) && !v.isInitialName[file.Name]
 		hasOnlyLaterNames, isKnown := v.hasOnlyLaterNames[hash]
 		v.hasOnlyLaterNames[hash] = (hasOnlyLaterNames || !isKnown) && stepVersion > 1 && !v.isInitialName[file.Name] && !file.changesVersion()
 	}

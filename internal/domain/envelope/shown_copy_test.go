@@ -168,16 +168,24 @@ func TestShownCopyStaysACopyAfterARefreshOrAsEvidence(t *testing.T) {
 	newSignature := func(files ...*File) *Request { return &Request{Type: typeSign, PartyId: "p1", Files: files} }
 	shown, signedOriginal, signedCopy := newFileVersion("shown", 4, 0), newFileVersion("lease", 5, 1), newFileVersion("lease", 9, 4)
 	refreshes := []*Request{newView(newFileVersion("shown", 3, 0)), newView(newFileVersion("shown", 4, 3))}
+	refreshesOfOriginal := []*Request{newView(newFileVersion("shown-p1", 6, 0)), newView(newFileVersion("shown", 1, 0)), newView(newFileVersion("shown", 4, 1))}
+	renamedRefreshes := []*Request{refreshes[0], newView(newFileVersion("shown-again", 4, 3))}
+	attachedCopy, signedOtherCopy := newFileVersion("lease", 4, 0), newFileVersion("lease", 5, 6)
 	for name, test := range map[string]struct {
 		views      []*Request
 		first      *Request
 		secondFile *File
 	}{
-		"refreshed":              {refreshes, newSignature(signedOriginal), signedCopy},
-		"refreshed, copy first":  {refreshes, newSignature(signedCopy), signedOriginal},
-		"evidence":               {[]*Request{newView(shown)}, newSignature(signedOriginal, shown), signedCopy},
-		"checked evidence":       {[]*Request{newView(shown)}, newSignature(signedOriginal, newFileVersion("shown", 4, 4)), signedCopy},
-		"evidence of a new name": {[]*Request{newView(shown)}, newSignature(signedOriginal, newFileVersion("evidence", 4, 0)), signedCopy},
+		"refreshed":                      {refreshes, newSignature(signedOriginal), signedCopy},
+		"refreshed, copy first":          {refreshes, newSignature(signedCopy), signedOriginal},
+		"refreshed and attached":         {refreshes, newSignature(attachedCopy), signedOriginal},
+		"renamed and attached":           {renamedRefreshes, newSignature(attachedCopy), signedOriginal},
+		"refreshed original":             {refreshesOfOriginal, newSignature(signedOtherCopy), signedCopy},
+		"refreshed original, copy first": {refreshesOfOriginal, newSignature(signedCopy), signedOtherCopy},
+		"refreshed original, attached":   {refreshesOfOriginal, newSignature(attachedCopy), signedOtherCopy},
+		"evidence":                       {[]*Request{newView(shown)}, newSignature(signedOriginal, shown), signedCopy},
+		"checked evidence":               {[]*Request{newView(shown)}, newSignature(signedOriginal, newFileVersion("shown", 4, 4)), signedCopy},
+		"evidence of a new name":         {[]*Request{newView(shown)}, newSignature(signedOriginal, newFileVersion("evidence", 4, 0)), signedCopy},
 	} {
 		t.Run(name, func(t *testing.T) {
 			e, limits := newLeaseEnvelope(t), NewLimits(clusterversion.CorrectedRules)
@@ -185,7 +193,9 @@ func TestShownCopyStaysACopyAfterARefreshOrAsEvidence(t *testing.T) {
 				require.Nil(t, e.CheckReplacedFiles(step, limits, e.iterateFiles))
 				e.steps = append(e.steps, &Step{Version: uint32(len(e.steps) + 1), Request: step})
 			}
-			require.ErrorContains(t, e.CheckReplacedFiles(newSignature(test.secondFile), limits, e.iterateFiles), `already replaced by "lease"`)
+			refusal := e.CheckReplacedFiles(newSignature(test.secondFile), limits, e.iterateFiles)
+			require.NotNil(t, refusal)
+			require.ErrorContains(t, refusal, `already replaced by "lease"`)
 			require.Nil(t, e.CheckReplacedFiles(newSignature(newFileVersion("lease", 8, test.first.Files[0].Sha256[0])), limits, e.iterateFiles))
 		})
 	}
