@@ -781,7 +781,7 @@ CC1 and SF1 are one bug, found twice, and so are QA1 and QB3. K22 and K41 are no
 | PF8 | fixed | `TestWriteThatRepairHasOvertakenReportsANewFile` | [repair-overtakes-upload](bugs/repair-overtakes-upload.md) |
 | PF9 | open | `TestSiteDeliversAcknowledgedCreatesBehindAnEnvelopeWithAnUndecidedPurge` | [undecided-purge-holds-back-creates](bugs/undecided-purge-holds-back-creates.md) |
 | PF10 | fixed | `TestWitnessWithAnEarlierQueryExcludesNoGrant`, `TestWitnessWithAnEarlierQueryProvesNoCoverage` | [obsolete-witness-excludes-grant](bugs/obsolete-witness-excludes-grant.md) |
-| PF11 | open | `TestStepThatADoubtfulTakeoverSkipsIsDeliveredOnce` | [skipped-step-is-delivered-twice](bugs/skipped-step-is-delivered-twice.md) |
+| PF11 | fixed | `TestStepThatADoubtfulTakeoverSkipsIsDeliveredOnce`, `TestVoidedStepIsSkippedOnlyIfTheCursorHasDeliveredIt` | [skipped-step-is-delivered-twice](bugs/skipped-step-is-delivered-twice.md) |
 | PG1 | fixed | `TestCPUTimesOmitCoresOutsideTheAffinityMask` | [idle-cores-outside-the-affinity-mask](bugs/idle-cores-outside-the-affinity-mask.md) |
 | PE1 | fixed | `TestPurgeOfForkGetsNoDisputedTime` | [resolved-purge-has-disputed-time](bugs/resolved-purge-has-disputed-time.md) |
 | PE2 | fixed | `TestRecordFromTheFutureIsListedSinceItsTime` | [audit-record-from-the-future](bugs/audit-record-from-the-future.md) |
@@ -862,8 +862,8 @@ CC1 and SF1 are one bug, found twice, and so are QA1 and QB3. K22 and K41 are no
 | PS5 | fixed | `TestEvictionOfAPromotedCopyIsNoDeleteOfALateCopy` | [eviction-withdraws-erasure-watermark](bugs/eviction-withdraws-erasure-watermark.md) |
 | PV1 | fixed | `TestCreateAtADelayedNodeOutlastsThePromotionOfItsFile`, `TestFetchOfSmallFileIsProgress` | [slow-node-fetch-timeout](bugs/slow-node-fetch-timeout.md) |
 | PV2 | fixed | `TestFetchWithACanceledContextReturnsAnErrorForEachFile`, `TestAcceptedLossesAllowInSyncAfterArchiveAfterIsRaised` | [canceled-fetch-panics](bugs/canceled-fetch-panics.md) |
-| PU5 | open | `TestRunningClocksOfBothSitesCorrectASuspensionOfTwoNodesAndTheWitness` | [suspension-of-two-nodes-and-the-witness](bugs/suspension-of-two-nodes-and-the-witness.md) |
-| PU4 | open | `TestSuspensionOfThreeOfFiveNodesAndTheWitnessBackdatesNoStep` | [suspension-of-three-of-five-nodes-and-the-witness](bugs/suspension-of-three-of-five-nodes-and-the-witness.md) |
+| PU5 | fixed | `TestSuspensionOfTwoNodesAndTheWitnessStopsNoStep`, `TestRunningClocksOfBothSitesCorrectASuspensionOfTwoNodesAndTheWitness`, `TestRandomSuspensionOfAMinorityOfAllMachinesStopsNoStep` | [suspension-of-two-nodes-and-the-witness](bugs/suspension-of-two-nodes-and-the-witness.md) |
+| PU4 | fixed | `TestSuspensionOfThreeOfFiveNodesAndTheWitnessBackdatesNoStep`, `TestRandomFaultsAfterASuspensionWithTheWitnessBackdateNoStep`, `TestOutsideRoundOfARestartedSiteFindsTheProofOfItsSuspension` | [suspension-of-three-of-five-nodes-and-the-witness](bugs/suspension-of-three-of-five-nodes-and-the-witness.md) |
 | PU1 | open | `TestRepeatsOfAForwardedSignatureReuseTheCheckOfItsStoredFiles`, `TestRepeatsOfACreateReuseTheCheckOfItsStoredFiles` | [named-slow-files-are-read-again](bugs/named-slow-files-are-read-again.md) |
 | PU2 | fixed | `TestReadWaitsForSmallFilesBelowTheMinimumReadRate`, `TestReadWaitsForTheCheckOfManySmallFiles` | [slow-small-files-are-never-read](bugs/slow-small-files-are-never-read.md) |
 | PU3 | fixed | `TestExpressCopyFollowsThePushOfLargeFiles` | [signature-waits-for-stalled-push](bugs/signature-waits-for-stalled-push.md) |
@@ -881,9 +881,20 @@ CC1 and SF1 are one bug, found twice, and so are QA1 and QB3. K22 and K41 are no
 | QE1 | fixed | `TestMergeAddsNoStepWhoseBundlesAreDamagedAtBothSites`, `TestMergeTakesTheFilesOfADamagedBundleFromThePeerSite` | [archived-branch-reported-lost](bugs/archived-branch-reported-lost.md) |
 | QE2 | open | `TestTwoDiskReplacementsDoNotRenewTheGracePeriodOfAPurgedFile` | [repair-renews-grace-period](bugs/repair-renews-grace-period.md) |
 | QE3 | fixed | `TestCopyFromARestoredNodeThatIsThenWipedMakesAPurgePendingAgain` | [restored-node-before-poll](bugs/restored-node-before-poll.md) |
-| QF1 | open | `TestPurgeAfterTheLastSearchOfAFetchStaysInEffect`, `TestDeleteBetweenTheProofAndTheWriteOfAHandoffStaysInEffect` | [late-proof-revives-file](bugs/late-proof-revives-file.md) |
+| QF1 | fixed | `TestPurgeAfterTheLastSearchOfAFetchStaysInEffect`, `TestRenewalAfterTheEndOfItsLeaseIsIgnored`, `TestDeleteBetweenTheProofAndTheWriteOfAHandoffStaysInEffect` | [late-proof-revives-file](bugs/late-proof-revives-file.md) |
 | QH1 | fixed | `TestLatePlacementFailsAfterTheReleaseOfAnInactiveHold` | [release-of-absent-hold-stores-nothing](bugs/release-of-absent-hold-stores-nothing.md) |
 | QH2 | fixed | `TestOneOfTwoSignersOfShownCopiesWins`, `TestShownCopyIsStaleOnceItsDocumentHasChanged` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
 | QH3 | fixed | `TestStrictRepeatAfterALostResponseWaitsOnlyForForwardedRows` | [lost-response-hides-forwarded-row](bugs/lost-response-hides-forwarded-row.md) |
 | QR1 | fixed | `TestWitnessWithAnEarlierQueryExcludesNoGrant` | [seeded-group-trusts-replaced-witness](bugs/seeded-group-trusts-replaced-witness.md) |
 | QR2 | fixed | `TestFirstOfTwoLiveWitnessesAllowsASeededGroupNoTakeover` | [seeded-group-trusts-replaced-witness](bugs/seeded-group-trusts-replaced-witness.md) |
+| QC2 | fixed | `TestRequestsWaitForSilentNodesConcurrentlyAndOnce` | [backup-stalls-beside-silent-site](bugs/backup-stalls-beside-silent-site.md) |
+| QC3 | fixed | `TestCallAnyNodeWaitsForSilentNodesConcurrently` | [status-waits-for-silent-site](bugs/status-waits-for-silent-site.md) |
+| QC4 | open | `TestGivenUpNodeLeavesAMoveThatAwaitsAnotherFailedNode` | [confirmed-decommission-waits-for-second-node](bugs/confirmed-decommission-waits-for-second-node.md) |
+| QD3 | fixed | `TestNodeCommandWaitsForOnlyOneOfManySilentNodes` | [node-commands-fail-beside-silent-machine](bugs/node-commands-fail-beside-silent-machine.md) |
+| QG1 | fixed | `TestResumedTrackerWaitsForOneCurrentGracePeriodAtMost` | [cleanup-tracker-interruptions](bugs/cleanup-tracker-interruptions.md) |
+| QG2 | fixed | `TestResumedTrackerWaitsForOneCurrentGracePeriodAtMost` | [cleanup-tracker-interruptions](bugs/cleanup-tracker-interruptions.md) |
+| QI1 | fixed | `TestShownCopyStaysACopyAfterARefreshOrAsEvidence` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QI2 | fixed | `TestShownCopyStaysACopyAfterARefreshOrAsEvidence` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QL1 | fixed | `TestLatePlacementDoesNotOutlastTheRepeatOfAnInterruptedShortening` | [repeated-shortening-keeps-revision](bugs/repeated-shortening-keeps-revision.md) |
+| QT1 | fixed | `TestSlewDuringASuspensionOfOneNodeIsNoLead` | [slew-during-a-suspension](bugs/slew-during-a-suspension.md) |
+| QX1 | open | `TestStepThatASecondDoubtfulTakeoverSkipsIsDeliveredOnce` | [skipped-step-is-delivered-twice](bugs/skipped-step-is-delivered-twice.md) |

@@ -81,6 +81,8 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 - A shard that is rebuilt without a live copy at either site, or from a peer that has not answered a second witness, starts with witness query number 0. A read-only anchor volume can be neither marked nor deleted.
 - A delayed first `tenant set --retain` outlasts a later, shorter one, because the two look like concurrent commands.
 - A returning site forwards the repeat of its own abandoned create without a denial, so `Serafin-Strict-Forwarding` does not cover it.
+- A 404 may still be followed by a 200 in four cases that [QF1's fix](bugs/late-proof-revives-file.md) does not cover. A bulk send may get PW1's false 503, although 540 attempts did not.
+- Two restored nodes, or a poll in flight, may raise the erasure watermark again. An older replica with an uncommitted `Resync` may escape PL2's rule. An old copy on a rejoining replica may count as expired in PK1's rule.
 - A step can be backdated if a majority of its site is suspended together with the outside process that answers first. A site that hears no other location cannot notice its own slew.
 - A create that is not final at its isolated origin, or over 256 of them in a shard, may keep backup runs incomplete. `backup verify` can print a future time for the last complete run.
 - A prune needs space for its record, and deletes expired records without a lock. A repository of format 1 whose cluster is gone never loses its shared files.
