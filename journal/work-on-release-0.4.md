@@ -60,7 +60,8 @@ The models now have purges and the late abandonment of creates, and the checker 
 
 ## Cost
 
-These figures precede the second round trip of PC5's fix. [The runs on 2 x 40 machines](time-at-full-size.md) include it.
+[Performance](../docs/performance.md) has the cost of all fixes together: at 3,000 actions/s, the p50 rose from 40 to 75 ms, the p99 from 49 to 86 ms, and the CPU time by a quarter.
+The figures below precede the second round trip of PC5's fix, so they show the other checks alone.
 
 `serafin bench --rate 3000 --duration 12s` on a local cluster of 2 x 3 nodes, on an otherwise idle machine with 32 cores. Three runs of each commit alternated.
 

@@ -1,4 +1,4 @@
-# PV1: a create at a delayed node timed out while it fetched an evicted file
+# PV1, QI3: a create at a delayed node timed out while it fetched an evicted file (QI3 is open)
 
 **Found by** `TestReferencesBulkSendsAndPurgesRaceEviction`, which failed in a few percent of its runs.
 
@@ -12,6 +12,9 @@
 `TestFetchOfSmallFileIsProgress` replaces a test that asserted the opposite, to prevent such a silence.
 
 **Cost.** A write that fetches a small file and then stalls gets its 503 up to 7.6 s later.
+
+**Open: QI3,** found by an independent tester of this fix, a model. HTTP/1.0 has no interim responses, so such a write is silent until its answer: 4.1 to 6.3 s on processes, against a 503 after 3.8 s before.
+Any long request over HTTP/1.0 has that silence. Ending it would mean a 503 for every such request that needs over 4 s, in every repeat, so nothing was changed. `TestCreateOverHTTP10IsNotSilentDuringThePromotionOfItsFile` is expected to fail.
 
 | Earlier attempt | Result |
 | --- | --- |

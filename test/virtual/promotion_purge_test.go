@@ -1,8 +1,11 @@
 package virtual
 
 import (
+	"bufio"
 	"context"
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +13,9 @@ import (
 
 	"serafin.example/store/internal/archive/objectstore"
 	"serafin.example/store/internal/dev/history"
+	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
+	"serafin.example/store/test/testcluster"
 )
 
 // purgeDuringRequest purges an evicted envelope while the request at a1 waits for the store, and returns the answer to that request.
@@ -73,6 +78,29 @@ func TestCreateAtADelayedNodeOutlastsThePromotionOfItsFile(t *testing.T) {
 		create := f.SendOnce("a2", f.newReference(document))
 		require.True(t, create.IsSuccess(), "%s", create)
 		require.Less(t, create.Silence, 4*time.Second)
+		f.InjectFaults("heal")
+	}, withArchiveAfter(0), withOneShard)
+}
+
+func TestCreateOverHTTP10IsNotSilentDuringThePromotionOfItsFile(t *testing.T) {
+	knownbug.ExpectFailure(t, "QI3", "the node was silent for too long")
+	runArchiverTest(t, func(t *testing.T, archiver *archiverFixture) {
+		f, document := evictionFixture{archiver}, history.NewFile(scenario.SmallFileSize)
+		f.envelopeIDs = []string{f.finishEnvelope(document)}
+		f.waitForEviction()
+		f.InjectFaults("delay a1 a2 200ms", "delay a3 a2 200ms")
+		time.Sleep(3 * time.Second)
+		connection, err := f.File.DialContext(t.Context(), "tcp", strings.TrimPrefix(f.File.GetURLs("a")[1], "http://"))
+		require.NoError(t, err)
+		defer connection.Close()
+		body := fmt.Sprintf(`{"parties": [{"id": "p1", "role": "signer"}], "documents": [{"name": "lease.pdf", "sha256": "%s"}]}`, document.Hash)
+		startTime := time.Now()
+		_, err = fmt.Fprintf(connection, "POST /v1/envelopes HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", f.File.Tokens[testcluster.Tenant], len(body), body)
+		require.NoError(t, err)
+		statusLine, err := bufio.NewReader(connection).ReadString('\n')
+		require.NoError(t, err)
+		require.Regexp(t, " (201|503) ", statusLine)
+		require.Less(t, time.Since(startTime), 4*time.Second, "the node was silent for too long")
 		f.InjectFaults("heal")
 	}, withArchiveAfter(0), withOneShard)
 }
