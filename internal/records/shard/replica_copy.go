@@ -262,7 +262,8 @@ func (s *ReplicaCopy) ReadEnvelope(key ids.EnvelopeKey) SourceEnvelope {
 		create := chain.Branch[0].getLocation()
 		chain.IsCreateUnserved = s.logged.Protocol.IsKeptByUnservedDetach(create)
 		// Damage may have destroyed the header with the open Detach.
-		chain.MayBePrivate = s.logged.Protocol.IsPrivate(loaded.getBirth()) || s.isSalvaged && create.IsBacklog && !create.IsRestored && create.Site == s.machine.options.Site
+		chain.MayBePrivate = s.logged.Protocol != nil && s.logged.Protocol.IsPrivate(loaded.getBirth()) ||
+			s.isSalvaged && create.IsBacklog && !create.IsRestored && create.Site == s.machine.options.Site
 		result.Chains = append(result.Chains, chain)
 	}
 	if s.machine.isForked(key) {
