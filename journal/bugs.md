@@ -899,3 +899,4 @@ CC1 and SF1 are one bug, found twice, and so are QA1 and QB3. K22 and K41 are no
 | QT1 | fixed | `TestSlewDuringASuspensionOfOneNodeIsNoLead` | [slew-during-a-suspension](bugs/slew-during-a-suspension.md) |
 | QX1 | open | `TestStepThatASecondDoubtfulTakeoverSkipsIsDeliveredOnce` | [skipped-step-is-delivered-twice](bugs/skipped-step-is-delivered-twice.md) |
 | QI3 | open | `TestCreateOverHTTP10IsNotSilentDuringThePromotionOfItsFile` | [slow-node-fetch-timeout](bugs/slow-node-fetch-timeout.md) |
+| QP1 | fixed | `TestInconsistentRecordsStopANodeOnlyOnce` | [older-source-ends-hold](bugs/older-source-ends-hold.md) |

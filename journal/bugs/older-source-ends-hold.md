@@ -1,6 +1,6 @@
-# PL2: a private envelope was restored from an older replica while a former voter had later steps
+# PL2, QP1: a private envelope was restored from an older replica while a former voter had later steps
 
-**Found by** the recovery model, in walks with two faults that start after a private create. A developer, a model, reproduced it in virtual time. It was not run on processes.
+**Found by** the recovery model, in walks with two faults that start after a private create. A developer, a model, reproduced it in virtual time. An independent tester, a model, later showed it on processes.
 
 **How it showed.** An isolated site creates envelopes on a1, a2 and a4. a4 stops, and a1 and a2 acknowledge a step of each. The machine of a1 is replaced, and a2 stops.
 `site recover` without a flag seeds the shard again, and reports that it waits for the voters. When a4 returns, both sites answer 200 with version 1, until a2 returns too.
@@ -16,6 +16,12 @@ and the mutation `merge-ignores-former-voter`, and its scenario `copied before a
 
 **Cost.** One field in the request of a merge. Such a replica stays in its node's quarantine, with the only copy of those envelopes, until the voters return or the operator confirms. That also holds if it is the newest.
 If it was in the quarantine at the seeding, the shard's hold lasts as long.
+
+So after a halt of a restored site, `site recover` of the other site ends the halt, but no longer the hold: the restored site needs `--confirm-data-loss` first.
+`TestRecoveryEndsHaltsOfThePreviousRelease` had signed before that confirmation, and now requires the refusal and the status that names it.
+In that test the wait is needless, because the envelopes were born after the restore. But the proofs do not say whether a lost disk ran before or after it.
+
+**QP1.** The fix crashed a node at each start if a quarantined replica had an undecodable header, and so no protocol state. `TestInconsistentRecordsStopANodeOnlyOnce` found that in the next full run.
 
 **Tried, and too wide.** Refusing every envelope that was born in a detachment, also one that has ended. After both sites had lost two disks, the shard then stayed held
 (`TestDoubtOfRestoredMachinesOutlastsLaterFaults`). A damaged replica is still judged that way.

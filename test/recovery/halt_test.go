@@ -34,6 +34,16 @@ func TestRecoveryEndsHaltsOfThePreviousRelease(t *testing.T) {
 
 			// Without anchor files, nothing shows that the lost disks of site a had accepted no envelope in isolation.
 			confirmLoss := []string{"site", "recover", "a", "--confirm-data-loss"}
+			if recoveredSite == "b" {
+				// That ends the halts. But those disks may also have later steps of the envelopes that only site a has.
+				output, err := f.runCommand("site", "recover", "b")
+				require.Error(t, err)
+				require.Contains(t, output, "Site a waits for a recovery too")
+				status, _ := f.runCommand("status")
+				require.NotContains(t, status, "halted at site")
+				require.Contains(t, status, "serafin site recover a --confirm-data-loss")
+				f.requireCommand(confirmLoss...)
+			}
 			for range 2 {
 				f.requireCommand(map[string][]string{"a": confirmLoss, "b": {"site", "recover", "b"}}[recoveredSite]...)
 			}
