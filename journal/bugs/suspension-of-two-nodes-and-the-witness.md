@@ -7,7 +7,7 @@
 **Cause.** `correctTime` took a majority of one site and the witness as a contradiction of the measured suspension, although a3 had measured it too. Before, that needed most clocks.
 
 **Fix and cost.** Those of [PU4](suspension-of-three-of-five-nodes-and-the-witness.md). The four running machines are a majority from both sites, so they correct the time.
-If one of them is silent from the start, the readings are those of a site whose clocks have jumped, and steps answer 503.
+If one of them is silent from the start, the readings are those of a site whose clocks have jumped, and steps answer 503. So they do if site b is lost before the clocks are set.
 By reading, the stopped witness still disputes the corrected time, so expiries are late by the suspension and purges wait until the clocks are set.
 
 **Tests.** `TestSuspensionOfTwoNodesAndTheWitnessStopsNoStep` on processes, `TestRunningClocksOfBothSitesCorrectASuspensionOfTwoNodesAndTheWitness` and `TestRandomSuspensionOfAMinorityOfAllMachinesStopsNoStep` fail without the fix.

@@ -40,6 +40,7 @@ func (s *simulation) enableFailureDetectors() {
 }
 
 // compareAllClocksAfterSiteRestart covers a site without a confirmed time. The samples of its nodes may include no process with a suspensionProof.
+// TestRestartedSiteOfFiveFindsTheProofOfItsSuspensionWithoutAComparison shows that open part of LE2.
 func (s *simulation) compareAllClocksAfterSiteRestart() {
 	for siteIndex := range 2 {
 		if site := s.getLocation(siteIndex); len(site) > clocksPerSite && countConfirmed(site) <= len(site)/2 {

@@ -101,7 +101,8 @@ func (d *suspensionDetector) measureBounds(reports []clockReport, chosen time.Du
 }
 
 // mergeReportedProofs adds to bounds the leads that only other processes know, and reports whether one of them is contradicted.
-// A restarted process takes all of them, and any other process those beyond chosen that two locations contradict, now or earlier.
+// A lead includes the drift of its reporter's steady clock. So one beyond chosen is taken only if two locations contradict it, now or earlier,
+// which makes it a dispute. Only a restarted process takes the others.
 func (d *suspensionDetector) mergeReportedProofs(bounds map[ids.NodeID]time.Duration, reports []clockReport, chosen time.Duration) (hasContradictedLead bool) {
 	for _, report := range reports[1:] {
 		if len(report.proof.leads) == 0 {
@@ -110,7 +111,8 @@ func (d *suspensionDetector) mergeReportedProofs(bounds map[ids.NodeID]time.Dura
 		isContradicted := report.proof.hasContradictedLead || isConfirmedBy(reports, chosen)
 		for node, lead := range report.proof.leads {
 			bound := report.agreed.earliest + lead
-			if _, isKnown := d.leads[node]; !isKnown && (!reports[0].isConfirmed || bound > chosen+tolerance && isContradicted) {
+			isAhead := bound > chosen+tolerance
+			if _, isKnown := d.leads[node]; !isKnown && (isAhead && isContradicted || !isAhead && !reports[0].isConfirmed) {
 				bounds[node] = max(bounds[node], bound)
 				hasContradictedLead = hasContradictedLead || report.proof.hasContradictedLead
 			}
@@ -129,10 +131,11 @@ func findReportedLead(reports []clockReport, agreed time.Duration) (found time.D
 	return found
 }
 
-// findRunningMajority returns the processes that show provenTime, and their time, if they are at both sites and most of processCount.
+// findRunningMajority returns the processes that show provenTime, and their time, if they are at both sites and most of sources and this process.
 // Otherwise it returns nil. A process in reports counts by its wall clock, and a silent one by its bound.
-func findRunningMajority(reports []clockReport, bounds map[ids.NodeID]time.Duration, provenTime time.Duration, processCount int) (nodes []ids.NodeID, majorityTime time.Duration) {
-	silentBounds := maps.Clone(bounds)
+// That bound drifts with this process's steady clock, so two wall clocks must show provenTime.
+func findRunningMajority(reports []clockReport, bounds map[ids.NodeID]time.Duration, provenTime time.Duration, sources []ids.NodeID) (nodes []ids.NodeID, majorityTime time.Duration) {
+	processCount, silentBounds := len(sources)+1, maps.Clone(bounds)
 	var walls []sample
 	for _, report := range reports {
 		if delete(silentBounds, report.node); report.wall.agreesWith(provenTime) {
@@ -140,14 +143,14 @@ func findRunningMajority(reports []clockReport, bounds map[ids.NodeID]time.Durat
 		}
 	}
 	for node, bound := range silentBounds {
-		if bound >= provenTime-tolerance {
+		if bound >= provenTime-tolerance && slices.Contains(sources, node) {
 			nodes = append(nodes, node)
 		}
 	}
 	hasNodeAt := func(site ids.Site) bool {
 		return slices.ContainsFunc(nodes, func(node ids.NodeID) bool { return node.GetSite() == site })
 	}
-	if len(nodes) <= processCount/2 || !hasNodeAt(ids.SiteA) || !hasNodeAt(ids.SiteB) {
+	if len(walls) < 2 || len(nodes) <= processCount/2 || !hasNodeAt(ids.SiteA) || !hasNodeAt(ids.SiteB) {
 		return nil, 0
 	}
 	if len(walls) <= processCount/2 {
@@ -173,7 +176,8 @@ func (d *suspensionDetector) correctTime(started *startedRound, reports []clockR
 	for node, lead := range d.leads {
 		bounds[node] = max(bounds[node], previous+lead)
 	}
-	isConfirmedAcrossSites := isConfirmedBy(reports, chosen)
+	// chosen is the median of the confirming clocks, which can itself be over tolerance from those of one location.
+	_, isConfirmedAcrossSites := findConfirmedTime(reports)
 	isContradicted := d.mergeReportedProofs(bounds, reports, chosen) || isConfirmedAcrossSites || d.hasContradictedLead
 	for _, report := range reports[1:] {
 		// A restarted process has no baseline, but continues the confirmed time of its site. Both times may have drifted.
@@ -183,7 +187,7 @@ func (d *suspensionDetector) correctTime(started *startedRound, reports []clockR
 	}
 	agreed = chosen
 	if provenTime := findSecondHighestBound(bounds); provenTime > 0 && !started.isSample {
-		nodes, majorityTime := findRunningMajority(reports, bounds, provenTime, len(started.sources)+1)
+		nodes, majorityTime := findRunningMajority(reports, bounds, provenTime, started.sources)
 		for _, node := range nodes {
 			bounds[node] = majorityTime
 		}

@@ -274,6 +274,10 @@ func (e *estimate) setDisputes(reports []clockReport, outvoted outvotedLocations
 		}
 		if e.locationDisputes[location] = found; outvoted[location].isOutvoted {
 			delete(e.locationDisputes, location)
+			// Stopped clocks may have outvoted a location that has measured their suspension.
+			if slices.ContainsFunc(slices.Collect(maps.Keys(e.proof.leads)), func(node ids.NodeID) bool { return node.GetSite() == location }) {
+				e.dispute.lag = max(e.dispute.lag, found.lag)
+			}
 		}
 	}
 	for _, found := range e.locationDisputes {
