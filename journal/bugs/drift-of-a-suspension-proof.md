@@ -1,7 +1,7 @@
-# QJ1 to QJ5, QY1 to QY3: the proof of a suspension drifted with slewed clocks
+# QJ1 to QJ5, QY1 to QY4: the proof of a suspension drifted with slewed clocks
 
 **Found by** an independent tester of the fix of [PU4](suspension-of-three-of-five-nodes-and-the-witness.md), a model, on processes. That fix caused QJ1 to QJ5 and QY3.
-The tester found QY3 by reading. A new random test found QY1 and QY2, in the simulation only. Their tests also fail before the fix of PU4.
+The tester found QY3 by reading. A new random test found QY1, QY2 and QY4, in the simulation only. Their tests also fail before the fix of PU4.
 
 **Cause.** A node carries each lead on its own steady clock. After a forward slew, the lead is no lower bound of the time, and the fix of PU4 spreads it to other nodes.
 
@@ -15,6 +15,7 @@ The tester found QY3 by reading. A new random test found QY1 and QY2, in the sim
 | QY1 | fixed | Without the witness, three of five nodes of a site are suspended for different times, and the site slews ahead. | The median of the confirming clocks was over 1 s from that site's. The round counted as unconfirmed, so slewed leads raised the time, without a dispute. |
 | QY2 | fixed | A site and the witness are suspended, and outvote the other site. The witness fails, and the site slews past the right time. | The right site did not bound the earliest time. Steps mostly answered 503 meanwhile. |
 | QY3 | fixed | A node with a lead is decommissioned. | It still counted toward the majority of running machines. |
+| QY4 | open | In sites of five, a site slews 6 s ahead. Two suspensions, one with the witness, make most of its wall clocks agree with the witness's. | A node keeps the slewed time, and no location disputes it, so envelopes can expire 6 s early. |
 
 **Fix.** A lead that may have drifted can dispute a time, but raises it only with new evidence.
 
@@ -31,6 +32,8 @@ While a proof lasts and no time is confirmed, an outvoted location that is behin
 
 **Open.** QJ1 ends when site b returns, or when all nodes of site a restart at once. In QJ1 and QJ3, the leads have gained what the slew added.
 Subtracting the possible drift from them was not tried: it would erase the proof of a suspension after ten times its length, while the stopped clocks can still confirm an early time.
+QY4 needs two locations that are wrong by the same amount. By reading, they outvote the right site, and a node whose sample confirms no time takes that verdict from its neighbors.
+Its test failed in 30 of 30 runs, and in 2 of 3 before the fix of PU4, at later seeds. The random test met it once in about 2,400 schedules with other seeds.
 
 **Suspicions.** By reading, a forward jump of a node's steady clock inflates the leads that it carries, and a decommissioned node's lead can still dispute a time.
 An isolated site that slews has no dispute until its first complete round after the link heals, so the random test omits it until then.

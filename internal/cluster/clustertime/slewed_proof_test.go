@@ -221,3 +221,19 @@ func TestRestartedSiteOfFiveFindsTheProofOfItsSuspensionWithoutAComparison(t *te
 		s.runRounds(3, s.requireNoWrongStepTime)
 	})
 }
+
+// Site a slews ahead, and a later suspension of most of its nodes makes their wall clocks agree with the suspended witness.
+func TestSlewedSiteThatAgreesWithASuspendedWitnessExpiresNoEnvelopeEarly(t *testing.T) {
+	knownbug.ExpectFailure(t, "QY4", "an envelope expires early")
+	runSimulationsOfSize(t, 5, func(s *simulation) {
+		siteA, witness := s.getLocation(0), s.getLocation(2)
+		s.suspendWithWitness(siteA[2], siteA[4])
+		s.runRounds(3, s.requireNoEarlyDeadline)
+		s.setPaused(true, witness...)
+		s.slewForward(6*time.Second, s.requireNoEarlyDeadline, siteA...)
+		s.suspendProcesses(suspensionRounds+6, s.requireNoEarlyDeadline, siteA[0], siteA[1], siteA[3])
+		s.runRounds(3, s.requireNoEarlyDeadline)
+		s.setPaused(false, witness...)
+		s.runRounds(10, s.requireNoEarlyDeadline)
+	})
+}
