@@ -1,4 +1,4 @@
-# PF11 and QX1: the feed repeats a step that a doubtful takeover has skipped
+# PF11, QN1 and QX1: the feed repeats a step that a doubtful takeover has skipped
 
 **Found by** the developer of [NI1](recovered-step-is-delivered-twice.md), a model, by reading. Another model reproduced it in the simulation. The developer of the fix, a model, found QX1 by reading.
 
@@ -15,11 +15,17 @@ A site that passes a position without recording it would make its peer skip an u
 **Cost.** One permanent row for each such step. The cursors of its tenant that had not passed it keep one more range for that shard, of about 10 characters. No other cursor changes, except that
 the shard of a range is now relative to the previous one, which keeps four ranges within 80 characters.
 
+**QN1,** found by an independent tester of this fix, a model, on processes; it is a bug of NI1's fix. A consumer paused between a kept create and the merged step, and both sites then lost two of three disks.
+Its lost range counted the voided position as delivered, so it never got the step. A lost range now omits the positions of the voided range. `TestLostRangeSkipsNoStepWhosePositionWasPassedAfterItsVoiding` fails without that, and the finder's script passes.
+A takeover before cluster version 6 records no positions, so by reading that loss remains for a consumer that pauses across the upgrade. It counts as part of QX1.
+
 **What remains (QX1).** These cases still repeat the step, with one id:
 
 - A cursor has one voided range per log. If it has one from an earlier takeover, and has delivered only some of the steps of a second, the range grows over those. A range per takeover would have no bound on its length.
 - A cursor ends at the step, and its tenant has no earlier event in that log since the last re-seeding. It moves back and passes the position again. This case was found by reading and has no test.
 - The takeover precedes cluster version 6, or the step had been restored before.
+
+A voided range for both logs, beside the other three in every shard, would take 86 characters per shard. The voided range of `cursor=now` and the copy of the records in a re-seeding have no test, but ran on processes.
 
 **Designs that were not built.**
 

@@ -22,8 +22,12 @@ func (p *feedPager) recordLostRange(site ids.Site) {
 	}
 }
 
-// findLostRange returns the lost range that has the original position of row, or nil.
+// findLostRange returns the lost range that has the original position of row, or nil. It omits the positions of
+// the voided range, which the cursor may have passed without an event.
 func (p *feedPager) findLostRange(row *FeedRow) *FeedRange {
+	if p.ranges.FindRange(FeedRangeKind_FEED_RANGE_KIND_VOIDED, ids.Site(row.OriginalSite)).containsPosition(row.OriginalPosition) {
+		return nil
+	}
 	for _, lost := range p.ranges.GetRanges() {
 		if lost.Kind == FeedRangeKind_FEED_RANGE_KIND_LOST && lost.Site == row.OriginalSite && lost.containsPosition(row.OriginalPosition) &&
 			crosssite.AreOfSameGroup(row.OriginalPosition, lost.LastPosition) {

@@ -38,3 +38,11 @@ func TestStepThatASecondDoubtfulTakeoverSkipsIsDeliveredOnce(t *testing.T) {
 	knownbug.ExpectFailure(t, "QX1", "the step arrives twice")
 	require.True(t, isSkippedAfterVoiding(20, 100, &FeedRange{Kind: FeedRangeKind_FEED_RANGE_KIND_VOIDED, FirstPosition: 10, LastPosition: 10}), "the step arrives twice")
 }
+
+func TestLostRangeSkipsNoStepWhosePositionWasPassedAfterItsVoiding(t *testing.T) {
+	lost := &FeedRange{Kind: FeedRangeKind_FEED_RANGE_KIND_LOST, FirstPosition: 5, LastPosition: 20}
+	voided := &FeedRange{Kind: FeedRangeKind_FEED_RANGE_KIND_VOIDED, FirstPosition: 10, LastPosition: 10}
+	pager := &feedPager{ranges: &FeedRanges{Ranges: []*FeedRange{lost, voided}}}
+	require.NotNil(t, pager.findLostRange(&FeedRow{OriginalPosition: 11}), "a delivered step")
+	require.Nil(t, pager.findLostRange(&FeedRow{OriginalPosition: 10}), "a position that had no event")
+}
