@@ -1,4 +1,4 @@
-# PL2, QP1: a private envelope was restored from an older replica while a former voter had later steps
+# PL2, QP1, QO1: a private envelope was restored from an older replica while a former voter had later steps
 
 **Found by** the recovery model, in walks with two faults that start after a private create. A developer, a model, reproduced it in virtual time. An independent tester, a model, later showed it on processes.
 
@@ -22,6 +22,8 @@ So after a halt of a restored site, `site recover` of the other site ends the ha
 In that test the wait is needless, because the envelopes were born after the restore. But the proofs do not say whether a lost disk ran before or after it.
 
 **QP1.** The fix crashed a node at each start if a quarantined replica had an undecodable header, and so no protocol state. `TestInconsistentRecordsStopANodeOnlyOnce` found that in the next full run.
+A reviewer, a model, then showed that such a replica counted as not private until it had been salvaged (QO1). It is now judged like a salvaged one: `TestEnvelopeOfAReplicaWithoutAHeaderMayBePrivate`.
+That reviewer also accepted the changed test of the halts, and found no small rule that would avoid its wait.
 
 **Tried, and too wide.** Refusing every envelope that was born in a detachment, also one that has ended. After both sites had lost two disks, the shard then stayed held
 (`TestDoubtOfRestoredMachinesOutlastsLaterFaults`). A damaged replica is still judged that way.

@@ -263,7 +263,7 @@ func (s *ReplicaCopy) ReadEnvelope(key ids.EnvelopeKey) SourceEnvelope {
 		chain.IsCreateUnserved = s.logged.Protocol.IsKeptByUnservedDetach(create)
 		// Damage may have destroyed the header with the open Detach.
 		chain.MayBePrivate = s.logged.Protocol != nil && s.logged.Protocol.IsPrivate(loaded.getBirth()) ||
-			s.isSalvaged && create.IsBacklog && !create.IsRestored && create.Site == s.machine.options.Site
+			(s.isSalvaged || s.logged.Protocol == nil) && create.IsBacklog && !create.IsRestored && create.Site == s.machine.options.Site
 		result.Chains = append(result.Chains, chain)
 	}
 	if s.machine.isForked(key) {
