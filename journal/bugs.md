@@ -28,7 +28,7 @@ CC1 and SF1 are one bug, found twice, and so are QA1 and QB3. K22 and K41 are no
 | TK1 | open | `TestChangeOfPermissionsIsNoRestore` | [chmod-looks-like-restore](bugs/chmod-looks-like-restore.md) |
 | Z19 | open | `TestWaitForAFirstBootstrapNamesAReadOnlyMarker`, `TestFirstStartWithAReadOnlyConfigurationBecomesReady` | [read-only-first-start](bugs/read-only-first-start.md) |
 | RD1 | open | `TestSiteWithEvidenceOfItsRestoreRefusesUnknownKeys`, `TestMarkedRepeatOfAForgottenCreateWaitsForRecovery`, `TestNextEpochRepeatsNoKeyOfTheStoredEpochOrItsSuccessors`, `TestRepeatOfACreateThatARestoreErasedMakesNoSecondEnvelope`, `TestMarkedRepeatWaitsForTheVotersThatHaveItsEnvelope` | Fixed wherever there is evidence: [forgotten-creates](forgotten-creates.md) |
-| LE2 | open | `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime`, `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps`, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep`, `TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension`, `TestResumedSiteAppliesNoWriteOfATokenThatExpiredDuringItsSuspension`, `TestStepWaitsForAnOutsideRoundUnlessThePeerHasSentTheTime`, `TestSiteThatIsSuspendedAsTheWitnessFailsBackdatesNoStep` | [time-after-suspension](bugs/time-after-suspension.md) |
+| LE2 | open | `TestRestartedSiteOfFiveFindsTheProofOfItsSuspensionWithoutAComparison`, `TestSiteThatWasTakenOverDuringASuspensionBackdatesNoStep`, `TestResumedSiteAcceptsNothingThatExpiredDuringItsSuspension`, `TestTwoRunningClocksCorrectASuspension`, `TestOneRunningClockOnlyDisputesTheTime`, `TestSiteThatWasSuspendedWithTheWitnessStopsBackdatingSteps`, `TestSiteThatResumesWithoutTheWitnessBackdatesNoStep`, `TestResumedSiteRefusesATokenThatExpiredLateInALongSuspension`, `TestResumedSiteAppliesNoWriteOfATokenThatExpiredDuringItsSuspension`, `TestStepWaitsForAnOutsideRoundUnlessThePeerHasSentTheTime`, `TestSiteThatIsSuspendedAsTheWitnessFailsBackdatesNoStep` | [time-after-suspension](bugs/time-after-suspension.md) |
 | DR2 | open | `TestNodeThatIsRestoredWithItsMemoryIsNotCurrentBeforeAnObserverAnswers`, `TestNodeThatIsRestoredWithItsMemoryCompletesNoFreshnessRound`, `TestNodeThatIsRestoredWithItsMemoryStopsAndRestartsAsBehind`, `TestNodeThatIsRestoredWithItsMemoryStopsAfterItsCounterHasCaughtUp`, `TestSiteThatIsRestoredWithItsMemoryCompletesNoOutsideRound`, `TestOnlyALocalReadWithALongLivedTokenPrecedesTheOutsideRound` | [restore-without-evidence](bugs/restore-without-evidence.md) |
 | AV3 | open | `TestCreateWhoseClientLeftDuringAPauseIsNotApplied`, `TestCreateInProgressAtAPausedSiteMakesOneEnvelopeInACut`, `TestResumedSiteAbandonsAppendedCreateAndAcceptsNewKeys`, `TestCreatesInFlightAtACutSucceedWhateverTheWitnessDoes`, `TestCreateAtASitePausedAsItDetachesMakesOneEnvelope`, `TestCreateAtAPausedSiteMakesOneEnvelopeWithoutTheWitness` | [paused-site-keeps-create](bugs/paused-site-keeps-create.md) |
 | U3 | open | `TestRecoveryOfRestoredMachinesStopsAtLateEvidence`, `TestRecoveryNeedsConfirmationUnlessACopyHasAllSteps`, `TestMutationViolatesAnInvariant`, `TestDamagedReplicaOfALaterTermIsMergedWithAnIntactOne`, `TestLoneSiteRestoredWithoutAnchorsSealsNothingTwice`, `TestIsolatedSiteReplacedWithoutAnchorsMakesNoSecondEnvelope`, `TestRecoveryWithoutUnmountedDisksSealsNothingTwice`, `TestLoneSiteRestoredWholeSealsNothingTwice`, `TestIsolatedSiteRestoredWholeSealsNoPrivateEnvelopeTwice`, `TestSiteThatWasInSyncResumesAfterAPowerLoss`, `TestRecoveryWithoutUnmountedDisksReportsTheLossAndKeepsBothSeals`, `TestFinalStepsOfADamagedSourcePrecedeAllOtherSteps`, `TestOldDiskWaitsForTheLateVoter`, `TestLoneSiteWaitsForTheOperatorAfterAPowerLoss`, `TestRestoreOfAllProcessesRepeatsNoVersion`, `TestIsolatedSiteThatIsRestoredToBeforeItsCutNoticesItsLoss`, `TestIdleSiteThatIsRestoredToLongBeforeItsCutNoticesItsLoss` | [old-copies-vote-at-version-1](bugs/old-copies-vote-at-version-1.md), [stray-file-404](bugs/stray-file-404.md), [damaged-replica-merged-last](bugs/damaged-replica-merged-last.md), [restore-without-evidence](bugs/restore-without-evidence.md), [behind-disk-serves-at-version-1](bugs/behind-disk-serves-at-version-1.md) |

@@ -1,4 +1,4 @@
-# QH2, QD1, QD2, QI1, QI2: parallel signers who each replaced their own shown copy both succeeded
+# QH2, QD1, QD2, QI1, QI2, QM1 to QM6: parallel signers who each replaced their own shown copy both succeeded
 
 **Found by** a model, by reading the fixes of [shown copies](shown-copy-blocks-signed-version.md). Another model reproduced it in virtual time. The rules of release 0.3 have it too.
 
@@ -17,7 +17,16 @@ That second fix had exempted a view's successor of a document, and had left the 
 and the refresh of a copy with the original's bytes was no copy (QI2). The exemption is gone, and a view's file with `replaces` is a shown copy if it replaces one, or has a name that only copies have had.
 These rules infer from names what a client means, and each round of testers has found a further case. Only one name per document with `replaces` on every signature needs no inference.
 
-**Tests.** `TestShownCopyStaysACopyAfterARefreshOrAsEvidence`, `TestOneOfTwoSignersOfShownCopiesWins` and `TestShownCopyIsStaleOnceItsDocumentHasChanged` fail without the fix. `TestDocumentsThatShareANameAreReplacedSeparately` guards its limits.
+A third tester, a model, made six more finds; all but QM6 are in release 0.3 too. Four had one cause: a view that refreshed its copy with `replaces` changed the versions of the document. It revived a replaced version (QM1), blocked the newest one (QM2),
+kept a copy from counting as new (QM4), or left two refusals that named each other (QM6). Such a file now acts only under its own name, and revives only a copy.
+That tester's fuzzer found no lost signature in 250,000 histories of clients that keep the name and do not refresh with `replaces`.
+
+In QM5 one party signed a copy and another the original, both under one new name. Once a name has a signed copy, a precondition on content that has not had that name is now compared with its newest file, as that on a copy is.
+
+**Open: QM3.** The successor of a stale copy counts as fresh. Its steps equal those of a copy that was made from the newest version, so refusing it would block signers who view in turn; no code was tried.
+A check of the document's version in every view detects it. `TestSuccessorOfAStaleCopyDropsNoSignature` is expected to fail.
+
+**Tests.** `TestSignersOfACopyAndOfTheOriginalConflictUnderANewName`, `TestRefreshOfAShownCopyChangesNoVersionOfTheDocument`, `TestShownCopyStaysACopyAfterARefreshOrAsEvidence`, `TestOneOfTwoSignersOfShownCopiesWins` and `TestShownCopyIsStaleOnceItsDocumentHasChanged` fail without the fix. `TestDocumentsThatShareANameAreReplacedSeparately` guards its limits.
 The history checker lacks the rule, because its workload never names a shown copy.
 
 **Cost.** Parties who sign separate copies on purpose need separate names for the results.

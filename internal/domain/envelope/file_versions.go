@@ -33,6 +33,7 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, requestsByVersion
 	versions.documentNames, versions.isInitialName, versions.isShownCopy = map[ids.Hash][]string{}, map[string]bool{}, map[ids.Hash]bool{}
 	versions.hasOnlyLaterNames, versions.firstStepVersions, versions.newestByName = map[ids.Hash]bool{}, map[ids.Hash]uint32{}, map[string]replacement{}
 	versions.beganAsCopy, versions.isCopyName = map[ids.Hash]bool{}, map[string]bool{}
+	versions.hasSignedCopy = map[string]bool{}
 	// The result must not depend on which of the requests the caller has stripped.
 	for stepVersion, request := range requestsByVersion {
 		versions.applyFiles(request.StripText(), stepVersion)
@@ -48,8 +49,8 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, requestsByVersion
 			return problem.Errorf(problem.VersionConflict, "files[%d].replaces is %x, which is not a file of the envelope", index, file.Replaces)
 		case replaced.successor != nil:
 			return problem.Errorf(problem.VersionConflict, "files[%d].replaces is %x, which %s", index, file.Replaces, replaced)
-		case versions.namesCopy(file) && versions.newestByName[file.Name].stepVersion > versions.firstStepVersions[toHash(file.Replaces)]:
-			return problem.Errorf(problem.VersionConflict, "files[%d].replaces is %x, a copy of a version that %s", index, file.Replaces, versions.newestByName[file.Name])
+		case versions.mayNameEarlierVersion(file) && versions.newestByName[file.Name].stepVersion > versions.firstStepVersions[toHash(file.Replaces)]:
+			return problem.Errorf(problem.VersionConflict, "files[%d].replaces is %x, a copy or the source of a version that %s", index, file.Replaces, versions.newestByName[file.Name])
 		}
 	}
 	if !versions.tracksReattachedFiles {
@@ -82,12 +83,14 @@ type fileVersions struct {
 	documentNames map[ids.Hash][]string
 	// isInitialName is true for the names of the envelope's first step.
 	isInitialName map[string]bool
-	// isShownCopy is true for content that only views have attached, under other names than the initial ones, and that no file has replaced by its precondition.
+	// isShownCopy is true for content that only views have attached, under other names than the initial ones, and that no document has replaced by its precondition.
 	isShownCopy map[ids.Hash]bool
 	// beganAsCopy is true for content that a view has first attached, and that has had no initial name.
 	beganAsCopy map[ids.Hash]bool
 	// isCopyName is true for a name that only shown copies have had.
 	isCopyName map[string]bool
+	// hasSignedCopy is true for a name under which a document has replaced a shown copy, whose source is unknown.
+	hasSignedCopy map[string]bool
 	// hasOnlyLaterNames is true for content that has had no initial name, and no part in a precondition that changes a version.
 	hasOnlyLaterNames map[ids.Hash]bool
 	// firstStepVersions has the step that first attached each content. A copy lacks the signatures of all later steps.
@@ -106,16 +109,24 @@ func (v fileVersions) applyFiles(request *Request, stepVersion uint32) {
 	for _, file := range request.Files {
 		if file.changesVersion() && v.namesCopy(file) {
 			v.replaceEarlierFiles(replacement{stepVersion, file})
+			v.hasSignedCopy[file.Name] = v.hasSignedCopy[file.Name] || v.isDocument(request, file)
 		}
 	}
 	for _, file := range request.Files {
-		if file.changesVersion() {
+		if file.changesVersion() && !v.refreshesCopy(request, file) {
 			v.isShownCopy[toHash(file.Replaces)], v.hasOnlyLaterNames[toHash(file.Replaces)] = false, false
 		}
 	}
 	for _, file := range request.Files {
 		_, isKnown := v.replacedBy[toHash(file.Sha256)]
 		switch {
+		case v.refreshesCopy(request, file):
+			v.replaceCopy(replacement{stepVersion, file})
+			if isKnown && !v.isShownCopy[toHash(file.Sha256)] {
+				delete(v.replacedUnderName[toHash(file.Sha256)], file.Name)
+				reattached = append(reattached, file)
+				continue
+			}
 		case file.changesVersion(), file.hasPrecondition() && !v.tracksReattachedFiles:
 			v.markReplaced(toHash(file.Replaces), replacement{stepVersion, file})
 			v.isNameGuarded[file.Name] = true
@@ -167,11 +178,31 @@ func (v fileVersions) replaceEarlierFiles(by replacement) {
 	}
 }
 
+// refreshesCopy reports whether file is a shown copy that replaces another. That changes no version of a document. It is false below cluster version 6.
+func (v fileVersions) refreshesCopy(request *Request, file *File) bool {
+	return file.changesVersion() && !v.isDocument(request, file)
+}
+
+// replaceCopy takes a successor for which refreshesCopy is true.
+func (v fileVersions) replaceCopy(by replacement) {
+	v.isNameGuarded[by.successor.Name] = true
+	if hash := toHash(by.successor.Replaces); v.beganAsCopy[hash] {
+		v.markReplaced(hash, by)
+	} else {
+		v.markReplacedUnderName(hash, by)
+	}
+}
+
 // namesCopy reports whether the precondition of file names a shown copy that has not had the name of file. The copy then
 // stands for the version that this name had when the copy was first attached. It is false below cluster version 6.
 func (v fileVersions) namesCopy(file *File) bool {
 	hash := toHash(file.Replaces)
 	return v.beganAsCopy[hash] && file.Name != "" && !slices.Contains(v.contentsByName[file.Name], hash)
+}
+
+// mayNameEarlierVersion reports whether the precondition of file may stand for a version of the document with its name, without having had that name.
+func (v fileVersions) mayNameEarlierVersion(file *File) bool {
+	return v.namesCopy(file) || v.hasSignedCopy[file.Name] && !slices.Contains(v.contentsByName[file.Name], toHash(file.Replaces))
 }
 
 // isNewDocument reports whether the known content of file counts as new. That of a shown copy does when it is attached as a
@@ -183,8 +214,8 @@ func (v fileVersions) isNewDocument(request *Request, file *File) bool {
 
 // isDocument is false for a file of request that may be only the copy that a party was shown.
 func (v fileVersions) isDocument(request *Request, file *File) bool {
-	refreshesCopy := v.isCopyName[file.Name] || v.beganAsCopy[toHash(file.Replaces)]
-	return request.Type != StepType_STEP_TYPE_VIEW || v.isInitialName[file.Name] || file.changesVersion() && !refreshesCopy
+	followsCopy := v.isCopyName[file.Name] || v.beganAsCopy[toHash(file.Replaces)]
+	return request.Type != StepType_STEP_TYPE_VIEW || v.isInitialName[file.Name] || file.changesVersion() && !followsCopy
 }
 
 // recordShownCopies lets each content be a shown copy until its first use as a document.

@@ -2,12 +2,14 @@ package envelope
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/problem"
+	"serafin.example/store/test/knownbug"
 )
 
 func TestNewShownCopyDoesNotReplaceTheSignedVersion(t *testing.T) {
@@ -199,4 +201,50 @@ func TestShownCopyStaysACopyAfterARefreshOrAsEvidence(t *testing.T) {
 			require.Nil(t, e.CheckReplacedFiles(newSignature(newFileVersion("lease", 8, test.first.Files[0].Sha256[0])), limits, e.iterateFiles))
 		})
 	}
+}
+
+// checkAfterSteps requires that each of steps is accepted, and then checks a signature with file. A step with a name that starts with "shown" is a view.
+func checkAfterSteps(t *testing.T, file *File, steps ...*File) *problem.Error {
+	e, limits := newLeaseEnvelope(t), NewLimits(clusterversion.CorrectedRules)
+	for index, stepFile := range steps {
+		request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{stepFile}}
+		if strings.HasPrefix(stepFile.Name, "shown") {
+			request.Type = typeView
+		}
+		require.Nil(t, e.CheckReplacedFiles(request, limits, e.iterateFiles), "step %d", index)
+		e.steps = append(e.steps, &Step{Version: uint32(len(e.steps) + 1), Request: request})
+	}
+	return e.CheckReplacedFiles(&Request{Type: typeSign, PartyId: "p2", Files: []*File{file}}, limits, e.iterateFiles)
+}
+
+func TestRefreshOfAShownCopyChangesNoVersionOfTheDocument(t *testing.T) {
+	file := newFileVersion
+	shown, signed := file("shown", 3, 0), file("lease", 5, 1)
+	for name, test := range map[string]struct {
+		steps                        []*File
+		staleContent, currentContent byte
+	}{
+		"late view of a replaced version": {[]*File{shown, signed, file("lease", 6, 5), file("shown", 5, 3)}, 5, 6},
+		"view of the newest version":      {[]*File{shown, signed, file("shown", 5, 3), file("shown", 4, 0)}, 1, 5},
+		"reverted copy that is attached":  {[]*File{shown, file("shown", 4, 3), file("shown", 3, 4), file("lease", 3, 3)}, 1, 3},
+		"return to a stale copy":          {[]*File{shown, signed, file("shown", 5, 0), file("shown", 3, 5)}, 3, 5},
+		"return to the document":          {[]*File{file("shown", 1, 0), file("shown", 3, 1), file("shown", 1, 3), file("shown", 4, 1)}, 3, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.NotNil(t, checkAfterSteps(t, file("lease", 9, test.staleContent), test.steps...))
+			require.Nil(t, checkAfterSteps(t, file("lease", 9, test.currentContent), test.steps...))
+		})
+	}
+}
+
+func TestSuccessorOfAStaleCopyDropsNoSignature(t *testing.T) {
+	knownbug.ExpectFailure(t, "QM3", "a signature is dropped")
+	refusal := checkAfterSteps(t, newFileVersion("lease", 9, 4), newFileVersion("shown", 3, 0), newFileVersion("lease", 5, 1), newFileVersion("shown", 4, 3))
+	require.NotNil(t, refusal, "a signature is dropped")
+}
+
+func TestSignersOfACopyAndOfTheOriginalConflictUnderANewName(t *testing.T) {
+	refusal := checkAfterSteps(t, newFileVersion("signed", 9, 1), newFileVersion("shown", 3, 0), newFileVersion("signed", 5, 3))
+	require.NotNil(t, refusal, "a signature is dropped")
+	require.Nil(t, checkAfterSteps(t, newFileVersion("signed", 9, 5), newFileVersion("shown", 3, 0), newFileVersion("signed", 5, 3)))
 }
