@@ -900,3 +900,20 @@ CC1 and SF1 are one bug, found twice, and so are QA1 and QB3. K22 and K41 are no
 | QX1 | open | `TestStepThatASecondDoubtfulTakeoverSkipsIsDeliveredOnce` | [skipped-step-is-delivered-twice](bugs/skipped-step-is-delivered-twice.md) |
 | QI3 | open | `TestCreateOverHTTP10IsNotSilentDuringThePromotionOfItsFile` | [slow-node-fetch-timeout](bugs/slow-node-fetch-timeout.md) |
 | QP1 | fixed | `TestInconsistentRecordsStopANodeOnlyOnce` | [older-source-ends-hold](bugs/older-source-ends-hold.md) |
+| QJ1 | open | `TestSurvivingSiteAppendsStepsAfterItsSuspendedClocksAreSlewed` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |
+| QJ2 | fixed | `TestSilentMajorityDoesNotRaiseTheTimeAboveAllWallClocks` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |
+| QJ3 | open | `TestSlewOfOneSiteAfterASuspensionOfTheWitnessStopsNoStep` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |
+| QJ4 | fixed | `TestRestartedNodeDoesNotTakeTheSlewedTimeOfTheOtherSite` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |
+| QJ5 | fixed | `TestRollingRestartAfterASlewOfAnIsolatedSiteExpiresNoEnvelopeEarly`, `TestRandomSlewsCutsAndRollingRestartsAfterSuspensionsExpireNoEnvelopeEarly` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |
+| QM1 | fixed | `TestRefreshOfAShownCopyChangesNoVersionOfTheDocument` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QM2 | fixed | `TestRefreshOfAShownCopyChangesNoVersionOfTheDocument` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QM3 | open | `TestSuccessorOfAStaleCopyDropsNoSignature` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QM4 | fixed | `TestRefreshOfAShownCopyChangesNoVersionOfTheDocument` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QM5 | fixed | `TestSignersOfACopyAndOfTheOriginalConflictUnderANewName` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QM6 | fixed | `TestRefreshOfAShownCopyChangesNoVersionOfTheDocument` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QN1 | fixed | `TestLostRangeSkipsNoStepWhosePositionWasPassedAfterItsVoiding` | [skipped-step-is-delivered-twice](bugs/skipped-step-is-delivered-twice.md) |
+| QO1 | fixed | `TestEnvelopeOfAReplicaWithoutAHeaderMayBePrivate` | [older-source-ends-hold](bugs/older-source-ends-hold.md) |
+| QY1 | fixed | `TestSlewedLeadsDoNotRaiseATimeThatIsConfirmedAtTheTolerance` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |
+| QY2 | fixed | `TestSiteThatStoppedClocksHaveOutvotedStillBoundsTheEarliestTime` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |
+| QY3 | fixed | `TestDecommissionedNodeDoesNotCountTowardTheRunningMajority` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |
+| QY4 | open | `TestSlewedSiteThatAgreesWithASuspendedWitnessExpiresNoEnvelopeEarly` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |
