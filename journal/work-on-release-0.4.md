@@ -18,6 +18,12 @@ Four of the bugs that testers found in the first group needed a node of release 
 In the third group, for the P ids, the fixes caused PN3, PO4, PR1, PR3, PR4, PS5, PT3, PT4, PU3, PU5 and the crash PV2, and made PR2 and PV1 worse. More were incomplete: a tester varied the finder's script by one fault, and the bug was back
 (PN1, PN2, PN4, PO1 to PO3, PS1 to PS4, PT1, PT2, PU1). Those testers found no loss of an acknowledged step or file.
 
+In the fourth group, for the Q ids, the fixes caused QD3, QG1, QG2, QI3, QJ1 to QJ5, QY3 and the crash QP1, and made QM7 and QY4 likelier. QA1 and QN1 are bugs of earlier fixes.
+The rules for [shown copies](bugs/signers-replace-own-shown-copies.md) were broken by three testers in a row. Only the full test suite showed QP1, and a conflict of PL2's fix with an older test.
+
+An independent tester checked 41 recorded histories of `21b7c7af`, with about 748,000 operations and 769 faults. The only violation was the crash QA1. The checker reported all 64 planted errors, and 375 missed time limits on saturated cores.
+Another followed the runbook literally: no procedure lost data, but it found QC1 to QC4 and 15 errors of the manual or of messages. There are also entries on the [reproductions](reproductions-on-release-0.4.md) and the manual's [contradictions](contradictions-of-the-manual.md).
+
 ## Tests that changed
 
 | Change | Tests |
@@ -41,7 +47,7 @@ Testers who had not written them reviewed these changes. They found four tests o
 - GT4's test calls the eviction itself, so it does not show that followers evict. GT6's limits what a further tenant adds, because each node still checks each shard every 10 s.
 - `TestCatchUpDoesNotStarveLiveRequests` may fail instead of having to, because it passes in 2 of 12 runs.
 
-The fixes of the P ids changed these. Testers reviewed all but the last seven rows.
+The fixes of the P ids changed these. Testers reviewed them.
 
 | Change | Tests |
 | --- | --- |
@@ -55,6 +61,20 @@ The fixes of the P ids changed these. Testers reviewed all but the last seven ro
 | Four limits rose by the two hops of PO3's fix | `TestRequestsWaitForFewLocalHopsInSeries` |
 | It failed in 2 of 8 runs under load. It now holds its first batch until the deletes have lasted, since a repair between them is the likely cause. That failure was not reproduced. | `TestDeleteDuringAnEarlierBatchOfAHandoffStaysInEffect` |
 | Since PP1 it makes its backups of release 0.3 before a rolling upgrade. Its assertions are unchanged. | `TestRepositoryOfFirstFormatIsReadAndRaised` |
+
+The fixes of the Q ids changed these. Models that had not written them reviewed each.
+
+| Change | Tests |
+| --- | --- |
+| Weaker: it asserted the opposite of PV1's fix. The bound on silence now needs interim responses (QI3). | `TestFetchOfSmallFileIsNoProgress`, now `TestFetchOfSmallFileIsProgress` |
+| Weaker: the recovery from the other site now needs the restored site's confirmation first, [by PL2's rule](bugs/older-source-ends-hold.md). | `TestRecoveryEndsHaltsOfThePreviousRelease` |
+| Weaker: it requires that no 404 precedes a proof, and no longer that the file stays deleted. | QF1's test of a handoff |
+| The site on old disks may retire its group. | `TestStepThatADoubtfulTakeoverSkipsIsDeliveredOnce` |
+| A voter that was given up has no complete proof, so more traces report a loss. Its scenario for PL1 has two faults again. | The recovery model |
+| The marked test was rewritten with its fix, and is at least as strict. | Those of PL2, PT2, PS1, PK1 and PM4 |
+| All listeners start before the first node (PW2). Repairs store confirmed copies. | The cluster of the file tests; the simulation of cleanup |
+
+The first random test of PU4 forces a comparison of all clocks after a site's restart. The limit that this hides has its own marked test, under LE2.
 
 The models now have purges and the late abandonment of creates, and the checker has a check of `replaces` that does not copy the product's rule. PC5 has no test on processes; the finder's scripts show it.
 
@@ -84,6 +104,10 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 - A returning site forwards the repeat of its own abandoned create without a denial, so `Serafin-Strict-Forwarding` does not cover it.
 - A 404 may still be followed by a 200 in four cases that [QF1's fix](bugs/late-proof-revives-file.md) does not cover. A bulk send may get PW1's false 503, although 540 attempts did not.
 - Two restored nodes, or a poll in flight, may raise the erasure watermark again. An older replica with an uncommitted `Resync` may escape PL2's rule. An old copy on a rejoining replica may count as expired in PK1's rule.
+- A voided step that may have been acknowledged is merged only by a re-seeding, and might be lost if its home loses its group before the other site has it.
+- A forward jump of a steady clock inflates the proof of a suspension, and a decommissioned node's proof can still dispute a time.
+- A renewal or a handoff after a purge gives a new grace period, for which the erasure report may not wait.
+- Run: in a link cut, with a shard without a leader, a backup run warned and exited with 0, without 21 of 40 `single_site` envelopes.
 - A step can be backdated if a majority of its site is suspended together with the outside process that answers first. A site that hears no other location cannot notice its own slew.
 - A create that is not final at its isolated origin, or over 256 of them in a shard, may keep backup runs incomplete. `backup verify` can print a future time for the last complete run.
 - A prune needs space for its record, and deletes expired records without a lock. A repository of format 1 whose cluster is gone never loses its shared files.
