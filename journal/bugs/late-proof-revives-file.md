@@ -12,7 +12,8 @@ A handoff marks the file on its own node, which searches ask as a holder. The ma
 
 The file may still exist for one more grace period, as it would if the write had come just before the purge. But no 404 has preceded that.
 
-**Tests.** `TestPurgeAfterTheLastSearchOfAFetchStaysInEffect`, `TestRenewalAfterTheEndOfItsLeaseIsIgnored`, `TestDeleteBetweenTheProofAndTheWriteOfAHandoffStaysInEffect`.
+**Tests.** `TestPurgeAfterTheLastSearchOfAFetchStaysInEffect`, `TestRenewalAfterTheEndOfItsLeaseIsIgnored`, `TestNoNodeRulesOutADeletedFileBeforeTheWriteOfItsHandoff`.
+An independent tester, a model, found that the last one asked only the holder, and that its first name claimed that the delete stays in effect. It now asks every node of both sites.
 
 **Cost.** One more query inside the site per fetch that needs a proof, and per batch of a handoff. A purged file answers 503 instead of 404 during a fetch's search, or for 6 s if its node dies.
 A deleted file does so until 2.5 s after its handoff.
@@ -31,3 +32,14 @@ A deleted file does so until 2.5 s after its handoff.
 - A node loses its leases in a restart. With a second node silent, a search then misses the proof.
 - Cleanup confirms copies, and repair writes confirmed ones, after a search that they do not announce.
 - A download can read the copies before the announcement, and the shards after the purge. That needs a referenced file that has no proof at either site and is not in this site's archive.
+
+## QK1: a create pinned unproven copies without a pending proof
+
+**Found by** an independent tester of QF1's fix, a model. It is older than that fix.
+
+**Symptom.** A node missed an eviction, and repair spread its unproven copies. A create at a slow node named such a file while its only envelope was purged.
+A download got 404, the create committed, and later downloads got 200. That hit 4 to 6% of the files in the tester's race. Nothing was lost.
+
+**Cause.** `Resolve` pins the unproven copies, and does not join the promotion. The last search of `resolveFiles` accepts a file that only a reference proves. No proof is pending between that search and the commit.
+
+**Test.** `TestCreateThatPinsUnprovenCopiesDoesNotFollowA404`, expected to fail. It gets its unproven copies from a repair, without an archive.

@@ -49,7 +49,8 @@ func TestPurgeAfterTheLastSearchOfAFetchStaysInEffect(t *testing.T) {
 	require.False(t, wasRuledOut && c.getSiteExistence(reader, file) == existenceProven, "the file exists again after its 404")
 }
 
-func TestDeleteBetweenTheProofAndTheWriteOfAHandoffStaysInEffect(t *testing.T) {
+// The write of the handoff proves the deleted file again for a grace period, so no 404 may precede it.
+func TestNoNodeRulesOutADeletedFileBeforeTheWriteOfItsHandoff(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 6)
 	c.waitForAuthority()
@@ -79,10 +80,11 @@ func TestDeleteBetweenTheProofAndTheWriteOfAHandoffStaysInEffect(t *testing.T) {
 		}
 		require.Equal(t, existenceDeleted, c.getSiteExistence(node, file))
 	})
-	wasRuledOut := c.isRuledOut(node, file)
+	for _, reader := range c.nodes {
+		assert.False(t, c.isRuledOut(reader, file), "node %s rules the file out before the write of its handoff", reader.self)
+	}
 	writeBudget.Release(maxDrainWriteBytes)
 	require.NoError(t, <-result)
-	require.False(t, wasRuledOut && c.getSiteExistence(node, file) == existenceProven, "the file exists again after its 404")
 	c.waitUntil(func(t *assert.CollectT) { require.False(t, node.Local.pendingProofs.isPending(file.Key)) })
 }
 
