@@ -10,4 +10,4 @@
 
 **Test.** `TestRequestsWaitForSilentNodesConcurrentlyAndOnce` fails without the fix. The finder's script passes.
 
-**Cost.** One request to each node of the site after a slow failure. A request that meets a silent node waits for a second timeout if any other node of that site is silent. A silent site still takes two timeouts whenever the penalties end, about 10 s in 35.
+**Cost.** One request to each node of the site after a slow failure. A request that meets a silent node waits for a second timeout if any other node of that site is silent. A silent site still takes two timeouts, about 10 s, in every run ([QM7](backup-skips-returned-site.md)) and whenever the penalties end.

@@ -1,7 +1,12 @@
 package virtual
 
 import (
+	"context"
+	"net"
+	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,6 +14,7 @@ import (
 
 	"serafin.example/store/client"
 	"serafin.example/store/internal/cli/backup"
+	"serafin.example/store/internal/cli/backup/clusterapi"
 	"serafin.example/store/internal/dev/history"
 	"serafin.example/store/test/scenario"
 )
@@ -73,4 +79,35 @@ func TestComparisonIsCompleteBesideStoredCreateOfIsolatedSite(t *testing.T) {
 		f.runBackup(s.Cluster)
 		s.InjectFaults("heal")
 	}, withFourShards)
+}
+
+func TestRunScansSiteThatTimedOutInPreviousRun(t *testing.T) {
+	scenario.RunVirtual(t, func(t *testing.T, s *scenario.Scenario) {
+		var isSiteReachable atomic.Bool
+		f, clusterFile := newBackupFixture(t), *s.File
+		clusterFile.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if !isSiteReachable.Load() && slices.Contains(s.File.GetURLs("b"), "http://"+address) {
+				time.Sleep(5 * time.Second)
+				return nil, os.ErrDeadlineExceeded
+			}
+			return s.File.DialContext(ctx, network, address)
+		}
+		session := f.newSession(nil)
+		var err error
+		session.Cluster, err = clusterapi.NewClient(&clusterFile, session.RetryTimeout)
+		require.NoError(t, err)
+		defer session.Cluster.Close()
+		s.InjectFaults("cut b witness", "cut a b")
+		s.WaitForState("a", client.StateAlone)
+		envelopeID := s.CreateEnvelope("b")
+		_, err = session.RunBackup(t.Context(), backup.RunOptions{})
+		require.NoError(t, err)
+		require.Empty(t, f.findEnvelopeObjectKeys(envelopeID), "the first run has reached site b")
+
+		isSiteReachable.Store(true)
+		_, err = session.RunBackup(t.Context(), backup.RunOptions{})
+		require.NoError(t, err)
+		require.Len(t, f.findEnvelopeObjectKeys(envelopeID), 1, "a complete run lacks a create of the reachable site b")
+		s.InjectFaults("heal")
+	}, withOneShard)
 }

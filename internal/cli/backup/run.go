@@ -108,6 +108,8 @@ func (s Session) FollowCluster(ctx context.Context, options RunOptions, interval
 
 // runPass clears options after a complete run.
 func (s Session) runPass(ctx context.Context, options *RunOptions, sharing *sharingDetector) (Report, error) {
+	// A run may be complete without a site only if that site has failed in this run.
+	s.Cluster.ClearPenalties()
 	r := &run{Session: s, progress: s.startProgress("Backing up"), options: *options, transferSlots: s.newTransferSlots()}
 	r.copier = newEnvelopeCopier(s, r.progress, sharing, options.IsRepair)
 	r.lock = s.newSharedLock(r.progress, r.copier.storedRoots.forgetAll)

@@ -94,6 +94,13 @@ func NewClient(cluster *clusterfile.File, retryTimeout time.Duration) (*Client, 
 // Close ends the idle connections.
 func (c *Client) Close() { c.transport.(*http.Transport).CloseIdleConnections() }
 
+// ClearPenalties makes later requests skip a node only after it has failed again.
+func (c *Client) ClearPenalties() {
+	for _, target := range slices.Concat(c.sites[:]...) {
+		target.retryTime.Store(0)
+	}
+}
+
 type comparisonKey struct{}
 
 type undecidedPurgeKey struct{}
