@@ -40,6 +40,13 @@ A deleted file does so until 2.5 s after its handoff.
 **Symptom.** A node missed an eviction, and repair spread its unproven copies. A create at a slow node named such a file while its only envelope was purged.
 A download got 404, the create committed, and later downloads got 200. That hit 4 to 6% of the files in the tester's race. Nothing was lost.
 
-**Cause.** `Resolve` pins the unproven copies, and does not join the promotion. The last search of `resolveFiles` accepts a file that only a reference proves. No proof is pending between that search and the commit.
+**Cause.** `Resolve` pins the unproven copies, and does not join the promotion. The last search of `resolveFiles` accepted a file that only a reference proves. No proof was pending between that search and the commit.
 
-**Test.** `TestCreateThatPinsUnprovenCopiesDoesNotFollowA404`, expected to fail. It gets its unproven copies from a repair, without an archive.
+**Fix.** From cluster version 6, that search takes a fetch's lease of 6 s on each unproven file before it asks the shards (`AnnounceReferences`). It ends the leases if it finds no reference. It renews no copy.
+No independent tester has seen this fix.
+
+**Test.** `TestCreateThatPinsUnprovenCopiesDoesNotFollowA404`. It gets its unproven copies from a repair, without an archive.
+
+**Cost.** A step that names an unproven file makes one more query inside the site, or two if it is refused. If the file is purged in the next 6 s, it answers 503 instead of 404 until then.
+
+**What remains,** by the code only: the step goes on if no write quorum grants the lease, and it can commit after the lease has expired.

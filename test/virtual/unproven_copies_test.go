@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/dev/history"
-	"serafin.example/store/test/knownbug"
 	"serafin.example/store/test/scenario"
 	"serafin.example/store/test/testcluster"
 	"serafin.example/store/test/virtualcluster"
@@ -18,7 +17,6 @@ import (
 
 // Each site repairs the files from one copy, so only a reference proves them. The purges sweep the duration of a create at a delayed node.
 func TestCreateThatPinsUnprovenCopiesDoesNotFollowA404(t *testing.T) {
-	knownbug.ExpectFailure(t, "QK1", "a create has named the file after its 404")
 	const fileCount, purgeInterval = 100, 50 * time.Millisecond
 	runArchiverTest(t, func(t *testing.T, archiver *archiverFixture) {
 		f := evictionFixture{archiver}

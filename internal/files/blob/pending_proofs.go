@@ -4,11 +4,15 @@ package blob
 // the write has ended, the nodes report the proof as pending, and no site rules the file out.
 
 import (
+	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"serafin.example/store/internal/base/clusterversion"
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/base/watchdog"
 	"serafin.example/store/internal/files/pack"
 )
 
@@ -28,7 +32,7 @@ type proofLease struct {
 	id  uint64
 }
 
-// pendingProofTable counts the pending proofs of each file: the leases of fetches, and the handoffs of this node.
+// pendingProofTable counts the pending proofs of each file: the leases of fetches and steps, and the handoffs of this node.
 type pendingProofTable struct {
 	mutex       sync.RWMutex
 	proofCounts map[ids.FileKey]int
@@ -89,6 +93,25 @@ func (t *pendingProofTable) takeLeases(keys []ids.FileKey, id uint64) []ids.File
 		delete(t.leases, lease)
 		return !isLeased
 	})
+}
+
+// AnnounceReferences takes pinned files that a step is about to reference. No site rules them out for proofLeaseDuration, or
+// until withdraw is called. Below cluster version 6, or without a write quorum, the step goes on without that lease.
+func (r *Resolver) AnnounceReferences(ctx context.Context, files []UnprovenFile) (withdraw func()) {
+	if len(files) == 0 || !r.options.Transport.GetClusterVersion().IsActive(clusterversion.CorrectedRules) {
+		return func() {}
+	}
+	options := queryOptions{proof: proofStep{id: rand.Uint64() | 1}}
+	for _, file := range files {
+		options.keys = append(options.keys, file.Key)
+	}
+	if len(r.peer.pinFetchedFiles(ctx, options)) == 0 {
+		watchdog.ReportProgress(ctx)
+	}
+	return func() {
+		options.proof.isFinal = true
+		r.peer.pinFetchedFiles(ctx, options) // A lease that remains expires.
+	}
 }
 
 // applyRenewal carries out request.proof and request.renewsUpload.

@@ -196,6 +196,25 @@ func (s *EnvelopeService) findDeletedFile(ctx context.Context, lookups *referenc
 	if err != nil {
 		return 0, nil, err
 	}
+	return findUnreferencedFile(ctx, lookups, keys, files)
+}
+
+// findDeletedFileBeforeStep is findDeletedFile for pinned files. Those that only a reference proves are announced before the
+// search of the shards, so that a purge before the step's commit leads to no 404.
+func (s *EnvelopeService) findDeletedFileBeforeStep(ctx context.Context, keys []ids.FileKey) (index int, err error) {
+	files, err := s.options.Files.Downloader.FindUnprovenFiles(ctx, keys)
+	if err != nil {
+		return 0, err
+	}
+	withdraw := s.options.Files.Resolver.AnnounceReferences(ctx, files)
+	if index, _, err = findUnreferencedFile(ctx, &referenceLookups{batcher: s.references}, keys, files); index >= 0 {
+		withdraw()
+	}
+	return index, err
+}
+
+// findUnreferencedFile takes the unproven files among keys, and returns the results of findDeletedFile.
+func findUnreferencedFile(ctx context.Context, lookups *referenceLookups, keys []ids.FileKey, files []blob.UnprovenFile) (index int, evictedKeys []ids.FileKey, err error) {
 	for _, file := range files {
 		lookups.startLookup(file.Key) // All join one search.
 	}
@@ -270,7 +289,7 @@ func (s *EnvelopeService) resolveFiles(ctx context.Context, keys []ids.FileKey) 
 		index := slices.Index(sizes, blob.UnknownSize)
 		if index < 0 && err == nil && lookups.hasStarted() {
 			// A file may have ceased to exist during its fetch, and a new reference must not bring it back.
-			if index, _, err = s.findDeletedFile(ctx, &referenceLookups{batcher: s.references}, keys); index >= 0 {
+			if index, err = s.findDeletedFileBeforeStep(ctx, keys); index >= 0 {
 				return markDeleted(index), err
 			}
 		}
