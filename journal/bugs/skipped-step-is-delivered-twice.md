@@ -1,4 +1,4 @@
-# PF11, QN1 and QX1: the feed repeats a step that a doubtful takeover has skipped
+# PF11, QN1, QZ4 and QX1: the feed repeats a step that a doubtful takeover has skipped
 
 **Found by** the developer of [NI1](recovered-step-is-delivered-twice.md), a model, by reading. Another model reproduced it in the simulation. The developer of the fix, a model, found QX1 by reading.
 
@@ -16,7 +16,8 @@ A site that passes a position without recording it would make its peer skip an u
 the shard of a range is now relative to the previous one, which keeps four ranges within 80 characters.
 
 **QN1,** found by an independent tester of this fix, a model, on processes; it is a bug of NI1's fix. A consumer paused between a kept create and the merged step, and both sites then lost two of three disks.
-Its lost range counted the voided position as delivered, so it never got the step. A lost range now omits the positions of the voided range. `TestLostRangeSkipsNoStepWhosePositionWasPassedAfterItsVoiding` fails without that, and the finder's script passes.
+Its lost range counted the voided position as delivered, so it never got the step. Such a cursor now gets 400 for a step whose position is in both ranges.
+The first fix delivered those steps, and the next tester showed that it repeated the kept creates between the voided positions (QZ4). `TestLostRangeSkipsNoStepWhosePositionWasPassedAfterItsVoiding` fails without that, and both finders' scripts pass.
 A takeover before cluster version 6 records no positions, so by reading that loss remains for a consumer that pauses across the upgrade. It counts as part of QX1.
 
 **What remains (QX1).** These cases still repeat the step, with one id:

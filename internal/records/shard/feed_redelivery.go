@@ -22,12 +22,8 @@ func (p *feedPager) recordLostRange(site ids.Site) {
 	}
 }
 
-// findLostRange returns the lost range that has the original position of row, or nil. It omits the positions of
-// the voided range, which the cursor may have passed without an event.
+// findLostRange returns the lost range that has the original position of row, or nil.
 func (p *feedPager) findLostRange(row *FeedRow) *FeedRange {
-	if p.ranges.FindRange(FeedRangeKind_FEED_RANGE_KIND_VOIDED, ids.Site(row.OriginalSite)).containsPosition(row.OriginalPosition) {
-		return nil
-	}
 	for _, lost := range p.ranges.GetRanges() {
 		if lost.Kind == FeedRangeKind_FEED_RANGE_KIND_LOST && lost.Site == row.OriginalSite && lost.containsPosition(row.OriginalPosition) &&
 			crosssite.AreOfSameGroup(row.OriginalPosition, lost.LastPosition) {
@@ -53,6 +49,10 @@ func (p *feedPager) findEarlierDelivery(event *FeedEvent) (isPossible, isCertain
 	}
 	if isDeliveredBeforeTakeover {
 		return true, true
+	}
+	if p.ranges.FindRange(FeedRangeKind_FEED_RANGE_KIND_VOIDED, ids.Site(row.OriginalSite)).containsPosition(row.OriginalPosition) {
+		// The cursor may have passed the position without an event, and may have delivered the merged step since.
+		return true, false
 	}
 	if age := lost.LastTimeUnixMicro - row.TimeUnixMicro; age >= 0 && age < CursorTimeUnit {
 		return true, true

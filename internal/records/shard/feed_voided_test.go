@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"serafin.example/store/internal/base/ids"
+	"serafin.example/store/internal/domain/envelope"
 	"serafin.example/store/test/knownbug"
 )
 
@@ -42,7 +43,12 @@ func TestStepThatASecondDoubtfulTakeoverSkipsIsDeliveredOnce(t *testing.T) {
 func TestLostRangeSkipsNoStepWhosePositionWasPassedAfterItsVoiding(t *testing.T) {
 	lost := &FeedRange{Kind: FeedRangeKind_FEED_RANGE_KIND_LOST, FirstPosition: 5, LastPosition: 20}
 	voided := &FeedRange{Kind: FeedRangeKind_FEED_RANGE_KIND_VOIDED, FirstPosition: 10, LastPosition: 10}
-	pager := &feedPager{ranges: &FeedRanges{Ranges: []*FeedRange{lost, voided}}}
-	require.NotNil(t, pager.findLostRange(&FeedRow{OriginalPosition: 11}), "a delivered step")
-	require.Nil(t, pager.findLostRange(&FeedRow{OriginalPosition: 10}), "a position that had no event")
+	site, _ := newMemoryPair()
+	pager := &feedPager{feedServer: &feedServer{leadership: &leadership{machine: site.machine}}, ranges: &FeedRanges{Ranges: []*FeedRange{lost, voided}}}
+	for position, isSkipExpected := range map[uint64]bool{10: false, 11: true} {
+		row := &FeedRow{Type: envelope.StepType_STEP_TYPE_VIEW, EnvelopeSuffix: make([]byte, len(ids.EnvelopeKey{})-len(ids.Tenant{})), OriginalPosition: position}
+		isPossible, isCertain := pager.findEarlierDelivery(&FeedEvent{Row: row})
+		require.True(t, isPossible, "the step of position %d is delivered again without an error", position)
+		require.Equal(t, isSkipExpected, isCertain, "position %d", position)
+	}
 }
