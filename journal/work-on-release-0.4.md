@@ -18,8 +18,8 @@ Four of the bugs that testers found in the first group needed a node of release 
 In the third group, for the P ids, the fixes caused PN3, PO4, PR1, PR3, PR4, PS5, PT3, PT4, PU3, PU5 and the crash PV2, and made PR2 and PV1 worse. More were incomplete: a tester varied the finder's script by one fault, and the bug was back
 (PN1, PN2, PN4, PO1 to PO3, PS1 to PS4, PT1, PT2, PU1). Those testers found no loss of an acknowledged step or file.
 
-In the fourth group, for the Q ids, the fixes caused QD3, QG1, QG2, QI3, QJ1 to QJ5, QY3 and the crash QP1, and made QM7 and QY4 likelier. QA1 and QN1 are bugs of earlier fixes.
-The rules for [shown copies](bugs/signers-replace-own-shown-copies.md) were broken by three testers in a row. Only the full test suite showed QP1, and a conflict of PL2's fix with an older test.
+In the fourth group, for the Q ids, the fixes caused QD3, QG1, QG2, QI3, QJ1 to QJ5, QY3, QZ1, QZ2, QZ4 and the crash QP1, and made QM7 and QY4 likelier. QA1 and QN1 are bugs of earlier fixes.
+The rules for [shown copies](bugs/signers-replace-own-shown-copies.md) were broken by four testers in a row. Only the full test suite showed QP1, and a conflict of PL2's fix with an older test.
 
 An independent tester checked 41 recorded histories of `21b7c7af`, with about 748,000 operations and 769 faults. The only violation was the crash QA1. The checker reported all 64 planted errors, and 375 missed time limits on saturated cores.
 Another followed the runbook literally: no procedure lost data, but it found QC1 to QC4 and 15 errors of the manual or of messages. There are also entries on the [reproductions](reproductions-on-release-0.4.md) and the manual's [contradictions](contradictions-of-the-manual.md).

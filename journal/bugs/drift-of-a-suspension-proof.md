@@ -35,6 +35,9 @@ Subtracting the possible drift from them was not tried: it would erase the proof
 QY4 needs two locations that are wrong by the same amount. By reading, they outvote the right site, and a node whose sample confirms no time takes that verdict from its neighbors.
 Its test failed in 30 of 30 runs, and in 2 of 3 before the fix of PU4, at later seeds. The random test met it once in about 2,400 schedules with other seeds.
 
+A further tester, a model, showed the cost above with a link cut, in which site a then refuses creates (QZ6). That is open, because it reaches only one wall clock with the proven time, and trusting one was QJ2.
+`TestSiteAppendsStepsInACutAfterASuspensionOfTwoNodesAndTheWitness` is expected to fail. That tester's 18 schedules on processes had no step time that was over 2 s off.
+
 **Suspicions.** By reading, a forward jump of a node's steady clock inflates the leads that it carries, and a decommissioned node's lead can still dispute a time.
 An isolated site that slews has no dispute until its first complete round after the link heals, so the random test omits it until then.
 

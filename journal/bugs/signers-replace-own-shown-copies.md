@@ -1,4 +1,4 @@
-# QH2, QD1, QD2, QI1, QI2, QM1 to QM6: parallel signers who each replaced their own shown copy both succeeded
+# QH2, QD1, QD2, QI1, QI2, QM1 to QM6, QZ1 to QZ3, QZ5: parallel signers who each replaced their own shown copy both succeeded
 
 **Found by** a model, by reading the fixes of [shown copies](shown-copy-blocks-signed-version.md). Another model reproduced it in virtual time. The rules of release 0.3 have it too.
 
@@ -23,10 +23,16 @@ That tester's fuzzer found no lost signature in 250,000 histories of clients tha
 
 In QM5 one party signed a copy and another the original, both under one new name. Once a name has a signed copy, a precondition on content that has not had that name is now compared with its newest file, as that on a copy is.
 
+A fourth tester, a model, found two bugs of that fix. A view that undid its change of a later document counted as a refresh, and blocked all signers (QZ1), so a refresh now needs a name that no document has had.
+The version that a refresh had replaced stayed current after its copy was signed (QZ2), so a copy now remembers that source. No tester has seen these two fixes.
+
+**Open: QZ3 and QZ5.** A document that a view has added under a new name cannot be told from a shown copy. A refresh with its bytes can then block its newest version (QZ3, also after a signature has attached a copy as evidence),
+or revive a replaced one (QZ5). Each has a test that is expected to fail. Four rounds of rules have not covered such clients; a field in which the client marks a copy would. Two fuzzers found no lost signature for clients that keep the create's name and check it in every view.
+
 **Open: QM3.** The successor of a stale copy counts as fresh. Its steps equal those of a copy that was made from the newest version, so refusing it would block signers who view in turn; no code was tried.
 A check of the document's version in every view detects it. `TestSuccessorOfAStaleCopyDropsNoSignature` is expected to fail.
 
-**Tests.** `TestSignersOfACopyAndOfTheOriginalConflictUnderANewName`, `TestRefreshOfAShownCopyChangesNoVersionOfTheDocument`, `TestShownCopyStaysACopyAfterARefreshOrAsEvidence`, `TestOneOfTwoSignersOfShownCopiesWins` and `TestShownCopyIsStaleOnceItsDocumentHasChanged` fail without the fix. `TestDocumentsThatShareANameAreReplacedSeparately` guards its limits.
+**Tests.** `TestViewCanUndoTheChangeOfALaterDocument`, `TestSignedCopyReplacesTheVersionThatItsViewHasReplaced`, `TestSignersOfACopyAndOfTheOriginalConflictUnderANewName`, `TestRefreshOfAShownCopyChangesNoVersionOfTheDocument`, `TestShownCopyStaysACopyAfterARefreshOrAsEvidence`, `TestOneOfTwoSignersOfShownCopiesWins` and `TestShownCopyIsStaleOnceItsDocumentHasChanged` fail without the fix. `TestDocumentsThatShareANameAreReplacedSeparately` guards its limits.
 The history checker lacks the rule, because its workload never names a shown copy.
 
 **Cost.** Parties who sign separate copies on purpose need separate names for the results.

@@ -237,3 +237,14 @@ func TestSlewedSiteThatAgreesWithASuspendedWitnessExpiresNoEnvelopeEarly(t *test
 		s.runRounds(10, s.requireNoEarlyDeadline)
 	})
 }
+
+func TestSiteAppendsStepsInACutAfterASuspensionOfTwoNodesAndTheWitness(t *testing.T) {
+	knownbug.ExpectFailure(t, "QZ6", "the time is disputed or wrong")
+	runSimulations(t, func(s *simulation) {
+		s.suspendWithWitness(s.getLocation(0)[:2]...)
+		s.runRounds(5, s.requireNoEarlyDeadline)
+		s.setPartition(1, s.getLocation(1)...)
+		s.runRounds(10, s.requireNoEarlyDeadline)
+		s.runRounds(5, s.requireUndisputedTime)
+	})
+}

@@ -33,7 +33,7 @@ func (s *State) CheckReplacedFiles(r *Request, limits *Limits, requestsByVersion
 	versions.documentNames, versions.isInitialName, versions.isShownCopy = map[ids.Hash][]string{}, map[string]bool{}, map[ids.Hash]bool{}
 	versions.hasOnlyLaterNames, versions.firstStepVersions, versions.newestByName = map[ids.Hash]bool{}, map[ids.Hash]uint32{}, map[string]replacement{}
 	versions.beganAsCopy, versions.isCopyName = map[ids.Hash]bool{}, map[string]bool{}
-	versions.hasSignedCopy = map[string]bool{}
+	versions.hasSignedCopy, versions.copySources = map[string]bool{}, map[ids.Hash]ids.Hash{}
 	// The result must not depend on which of the requests the caller has stripped.
 	for stepVersion, request := range requestsByVersion {
 		versions.applyFiles(request.StripText(), stepVersion)
@@ -91,6 +91,8 @@ type fileVersions struct {
 	isCopyName map[string]bool
 	// hasSignedCopy is true for a name under which a document has replaced a shown copy, whose source is unknown.
 	hasSignedCopy map[string]bool
+	// copySources has the version of a document that a shown copy, or its predecessor, has replaced under the copy's name.
+	copySources map[ids.Hash]ids.Hash
 	// hasOnlyLaterNames is true for content that has had no initial name, and no part in a precondition that changes a version.
 	hasOnlyLaterNames map[ids.Hash]bool
 	// firstStepVersions has the step that first attached each content. A copy lacks the signatures of all later steps.
@@ -180,16 +182,33 @@ func (v fileVersions) replaceEarlierFiles(by replacement) {
 
 // refreshesCopy reports whether file is a shown copy that replaces another. That changes no version of a document. It is false below cluster version 6.
 func (v fileVersions) refreshesCopy(request *Request, file *File) bool {
-	return file.changesVersion() && !v.isDocument(request, file)
+	isCopyName, isKnown := v.isCopyName[file.Name]
+	return file.changesVersion() && !v.isDocument(request, file) && (isCopyName || !isKnown)
 }
 
 // replaceCopy takes a successor for which refreshesCopy is true.
 func (v fileVersions) replaceCopy(by replacement) {
 	v.isNameGuarded[by.successor.Name] = true
-	if hash := toHash(by.successor.Replaces); v.beganAsCopy[hash] {
+	hash := toHash(by.successor.Replaces)
+	source, hasSource := v.copySources[hash]
+	if v.beganAsCopy[hash] {
 		v.markReplaced(hash, by)
 	} else {
 		v.markReplacedUnderName(hash, by)
+		source, hasSource = hash, true
+	}
+	if successor := toHash(by.successor.Sha256); hasSource && (v.isShownCopy[successor] || v.firstStepVersions[successor] == 0) {
+		v.copySources[successor] = source
+	}
+}
+
+// replaceCopySources takes a document. The copy that it attaches or replaces then replaces its source under all names.
+func (v fileVersions) replaceCopySources(by replacement) {
+	for _, hash := range []ids.Hash{toHash(by.successor.Sha256), toHash(by.successor.Replaces)} {
+		if source, hasSource := v.copySources[hash]; hasSource {
+			v.markReplaced(source, by)
+			delete(v.copySources, hash)
+		}
 	}
 }
 
@@ -222,6 +241,9 @@ func (v fileVersions) isDocument(request *Request, file *File) bool {
 func (v fileVersions) recordShownCopies(request *Request, stepVersion uint32) {
 	for _, file := range request.Files {
 		hash, isDocument := toHash(file.Sha256), v.isDocument(request, file)
+		if isDocument {
+			v.replaceCopySources(replacement{stepVersion, file})
+		}
 		isShownCopy, isKnown := v.isShownCopy[hash]
 		v.isShownCopy[hash] = (isShownCopy || !isKnown) && !isDocument
 		isCopyName, isKnown := v.isCopyName[file.Name]

@@ -205,16 +205,13 @@ func TestShownCopyStaysACopyAfterARefreshOrAsEvidence(t *testing.T) {
 
 // checkAfterSteps requires that each of steps is accepted, and then checks a signature with file. A step with a name that starts with "shown" is a view.
 func checkAfterSteps(t *testing.T, file *File, steps ...*File) *problem.Error {
-	e, limits := newLeaseEnvelope(t), NewLimits(clusterversion.CorrectedRules)
+	requests := make([]*Request, len(steps))
 	for index, stepFile := range steps {
-		request := &Request{Type: typeSign, PartyId: "p1", Files: []*File{stepFile}}
-		if strings.HasPrefix(stepFile.Name, "shown") {
-			request.Type = typeView
+		if requests[index] = newFileRequest(typeSign, stepFile); strings.HasPrefix(stepFile.Name, "shown") {
+			requests[index].Type = typeView
 		}
-		require.Nil(t, e.CheckReplacedFiles(request, limits, e.iterateFiles), "step %d", index)
-		e.steps = append(e.steps, &Step{Version: uint32(len(e.steps) + 1), Request: request})
 	}
-	return e.CheckReplacedFiles(&Request{Type: typeSign, PartyId: "p2", Files: []*File{file}}, limits, e.iterateFiles)
+	return checkAfterRequests(t, file, requests...)
 }
 
 func TestRefreshOfAShownCopyChangesNoVersionOfTheDocument(t *testing.T) {
@@ -247,4 +244,44 @@ func TestSignersOfACopyAndOfTheOriginalConflictUnderANewName(t *testing.T) {
 	refusal := checkAfterSteps(t, newFileVersion("signed", 9, 1), newFileVersion("shown", 3, 0), newFileVersion("signed", 5, 3))
 	require.NotNil(t, refusal, "a signature is dropped")
 	require.Nil(t, checkAfterSteps(t, newFileVersion("signed", 9, 5), newFileVersion("shown", 3, 0), newFileVersion("signed", 5, 3)))
+}
+
+// checkAfterRequests is checkAfterSteps for steps of any type and with several files.
+func checkAfterRequests(t *testing.T, file *File, requests ...*Request) *problem.Error {
+	e, limits := newLeaseEnvelope(t), NewLimits(clusterversion.CorrectedRules)
+	for index, request := range requests {
+		require.Nil(t, e.CheckReplacedFiles(request, limits, e.iterateFiles), "step %d", index)
+		e.steps = append(e.steps, &Step{Version: uint32(len(e.steps) + 1), Request: request})
+	}
+	return e.CheckReplacedFiles(newFileRequest(typeSign, file), limits, e.iterateFiles)
+}
+
+func newFileRequest(stepType StepType, files ...*File) *Request {
+	return &Request{Type: stepType, PartyId: "p1", Files: files}
+}
+
+func TestViewCanUndoTheChangeOfALaterDocument(t *testing.T) {
+	require.Nil(t, checkAfterRequests(t, newFileVersion("addendum", 9, 3), newFileRequest(typeSign, newFileVersion("addendum", 3, 0)),
+		newFileRequest(typeView, newFileVersion("addendum", 4, 3)), newFileRequest(typeView, newFileVersion("addendum", 3, 4))))
+}
+
+func TestSignedCopyReplacesTheVersionThatItsViewHasReplaced(t *testing.T) {
+	for name, signed := range map[string]*File{"replaced": newFileVersion("draft", 5, 4), "attached": newFileVersion("draft", 4, 0)} {
+		require.NotNil(t, checkAfterRequests(t, newFileVersion("lease", 9, 1), newFileRequest(typeView, newFileVersion("draft", 1, 1)),
+			newFileRequest(typeView, newFileVersion("draft", 4, 1)), newFileRequest(typeSign, signed)), name)
+	}
+}
+
+func TestRefreshOfACopyDoesNotReplaceADocumentThatAViewHasAdded(t *testing.T) {
+	knownbug.ExpectFailure(t, "QZ3", "the newest version is refused")
+	refusal := checkAfterRequests(t, newFileVersion("addendum", 9, 3), newFileRequest(typeView, newFileVersion("addendum", 3, 0)),
+		newFileRequest(typeView, newFileVersion("shown", 3, 0)), newFileRequest(typeView, newFileVersion("shown", 4, 3)))
+	require.Nil(t, refusal, "the newest version is refused")
+}
+
+func TestRefreshOfACopyRevivesNoVersionOfADocumentThatAViewHasAdded(t *testing.T) {
+	knownbug.ExpectFailure(t, "QZ5", "a signature is dropped")
+	refusal := checkAfterRequests(t, newFileVersion("addendum", 9, 3), newFileRequest(typeView, newFileVersion("addendum", 3, 0)), newFileRequest(typeView, newFileVersion("shown", 4, 0)),
+		newFileRequest(typeView, newFileVersion("addendum", 5, 3)), newFileRequest(typeSign, newFileVersion("addendum", 6, 5)), newFileRequest(typeView, newFileVersion("shown", 3, 4)))
+	require.NotNil(t, refusal, "a signature is dropped")
 }
