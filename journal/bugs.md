@@ -881,7 +881,7 @@ CC1 and SF1 are one bug, found twice, and so are QA1 and QB3. K22 and K41 are no
 | QE1 | fixed | `TestMergeAddsNoStepWhoseBundlesAreDamagedAtBothSites`, `TestMergeTakesTheFilesOfADamagedBundleFromThePeerSite` | [archived-branch-reported-lost](bugs/archived-branch-reported-lost.md) |
 | QE2 | open | `TestTwoDiskReplacementsDoNotRenewTheGracePeriodOfAPurgedFile` | [repair-renews-grace-period](bugs/repair-renews-grace-period.md) |
 | QE3 | fixed | `TestCopyFromARestoredNodeThatIsThenWipedMakesAPurgePendingAgain` | [restored-node-before-poll](bugs/restored-node-before-poll.md) |
-| QF1 | fixed | `TestPurgeAfterTheLastSearchOfAFetchStaysInEffect`, `TestRenewalAfterTheEndOfItsLeaseIsIgnored`, `TestDeleteBetweenTheProofAndTheWriteOfAHandoffStaysInEffect` | [late-proof-revives-file](bugs/late-proof-revives-file.md) |
+| QF1 | fixed | `TestPurgeAfterTheLastSearchOfAFetchStaysInEffect`, `TestRenewalAfterTheEndOfItsLeaseIsIgnored`, `TestNoNodeRulesOutADeletedFileBeforeTheWriteOfItsHandoff` | [late-proof-revives-file](bugs/late-proof-revives-file.md) |
 | QH1 | fixed | `TestLatePlacementFailsAfterTheReleaseOfAnInactiveHold` | [release-of-absent-hold-stores-nothing](bugs/release-of-absent-hold-stores-nothing.md) |
 | QH2 | fixed | `TestOneOfTwoSignersOfShownCopiesWins`, `TestShownCopyIsStaleOnceItsDocumentHasChanged` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
 | QH3 | fixed | `TestStrictRepeatAfterALostResponseWaitsOnlyForForwardedRows` | [lost-response-hides-forwarded-row](bugs/lost-response-hides-forwarded-row.md) |
@@ -917,3 +917,11 @@ CC1 and SF1 are one bug, found twice, and so are QA1 and QB3. K22 and K41 are no
 | QY2 | fixed | `TestSiteThatStoppedClocksHaveOutvotedStillBoundsTheEarliestTime` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |
 | QY3 | fixed | `TestDecommissionedNodeDoesNotCountTowardTheRunningMajority` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |
 | QY4 | open | `TestSlewedSiteThatAgreesWithASuspendedWitnessExpiresNoEnvelopeEarly` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |
+| QK1 | fixed | `TestCreateThatPinsUnprovenCopiesDoesNotFollowA404` | [late-proof-revives-file](bugs/late-proof-revives-file.md) |
+| QM7 | fixed | `TestRunScansSiteThatTimedOutInPreviousRun` | [backup-skips-returned-site](bugs/backup-skips-returned-site.md) |
+| QZ1 | fixed | `TestViewCanUndoTheChangeOfALaterDocument` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QZ2 | fixed | `TestSignedCopyReplacesTheVersionThatItsViewHasReplaced` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QZ3 | open | `TestRefreshOfACopyDoesNotReplaceADocumentThatAViewHasAdded` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QZ4 | fixed | `TestLostRangeSkipsNoStepWhosePositionWasPassedAfterItsVoiding` | [skipped-step-is-delivered-twice](bugs/skipped-step-is-delivered-twice.md) |
+| QZ5 | open | `TestRefreshOfACopyRevivesNoVersionOfADocumentThatAViewHasAdded` | [signers-replace-own-shown-copies](bugs/signers-replace-own-shown-copies.md) |
+| QZ6 | open | `TestSiteAppendsStepsInACutAfterASuspensionOfTwoNodesAndTheWitness` | [drift-of-a-suspension-proof](bugs/drift-of-a-suspension-proof.md) |

@@ -68,7 +68,7 @@ The fixes of the Q ids changed these. Models that had not written them reviewed 
 | --- | --- |
 | Weaker: it asserted the opposite of PV1's fix. The bound on silence now needs interim responses (QI3). | `TestFetchOfSmallFileIsNoProgress`, now `TestFetchOfSmallFileIsProgress` |
 | Weaker: the recovery from the other site now needs the restored site's confirmation first, [by PL2's rule](bugs/older-source-ends-hold.md). | `TestRecoveryEndsHaltsOfThePreviousRelease` |
-| Weaker: it requires that no 404 precedes a proof, and no longer that the file stays deleted. | QF1's test of a handoff |
+| Weaker: it requires that no 404 precedes a proof, and no longer that the file stays deleted. | `TestNoNodeRulesOutADeletedFileBeforeTheWriteOfItsHandoff` |
 | The site on old disks may retire its group. | `TestStepThatADoubtfulTakeoverSkipsIsDeliveredOnce` |
 | A voter that was given up has no complete proof, so more traces report a loss. Its scenario for PL1 has two faults again. | The recovery model |
 | The marked test was rewritten with its fix, and is at least as strict. | Those of PL2, PT2, PS1, PK1 and PM4 |
@@ -102,7 +102,7 @@ Unless it says otherwise, each comes from reading, and has neither an id nor a t
 - A shard that is rebuilt without a live copy at either site, or from a peer that has not answered a second witness, starts with witness query number 0. A read-only anchor volume can be neither marked nor deleted.
 - A delayed first `tenant set --retain` outlasts a later, shorter one, because the two look like concurrent commands.
 - A returning site forwards the repeat of its own abandoned create without a denial, so `Serafin-Strict-Forwarding` does not cover it.
-- A 404 may still be followed by a 200 in four cases that [QF1's fix](bugs/late-proof-revives-file.md) does not cover. A bulk send may get PW1's false 503, although 540 attempts did not.
+- A 404 may still be followed by a 200 in cases that [QF1's fix](bugs/late-proof-revives-file.md) does not cover. A bulk send may get PW1's false 503, although 540 attempts did not.
 - Two restored nodes, or a poll in flight, may raise the erasure watermark again. An older replica with an uncommitted `Resync` may escape PL2's rule. An old copy on a rejoining replica may count as expired in PK1's rule.
 - A voided step that may have been acknowledged is merged only by a re-seeding, and might be lost if its home loses its group before the other site has it.
 - A forward jump of a steady clock inflates the proof of a suspension, and a decommissioned node's proof can still dispute a time.
