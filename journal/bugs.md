@@ -8,9 +8,9 @@ CC1 and SF1 are one bug, found twice, and so are QA1 and QB3. K22 and K41 are no
 
 | Id | State | Tests | Entry |
 | --- | --- | --- | --- |
-| GT8 | fixed | `TestOverloadOfManyNodesAdmitsNoRequestThatWaitsBeyondItsTimeout`, `TestSchedulingDelayCausesNoRefusalBelowCapacity`, `TestSchedulingDelayAdvancesTheRequestTimeout` | [overload-silences-requests](bugs/overload-silences-requests.md) |
+| GT8 | open | `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence`, `TestOverloadOfManyNodesAdmitsNoRequestThatWaitsBeyondItsTimeout`, `TestSchedulingDelayCausesNoRefusalBelowCapacity`, `TestSchedulingDelayAdvancesTheRequestTimeout` | [overload-silences-requests](bugs/overload-silences-requests.md) |
 | GT10 | open | `TestCatchUpDoesNotStarveLiveRequests` | [catch-up-starves-signers](bugs/catch-up-starves-signers.md) |
-| GT9 | fixed | `TestNodesThatShareACoreDoNotKeepReportingEachOtherAsDown`, `TestNodesWithASchedulingDelayFindEachOtherUp`, `TestFailuresAreDetectedDespiteASchedulingDelay` | [idle-nodes-never-become-ready](bugs/idle-nodes-never-become-ready.md) |
+| GT9 | open | `TestFirstSchedulingDelayChangesNoLiveness`, `TestNodesThatShareACoreDoNotKeepReportingEachOtherAsDown`, `TestNodesWithASchedulingDelayFindEachOtherUp`, `TestFailuresAreDetectedDespiteASchedulingDelay` | [idle-nodes-never-become-ready](bugs/idle-nodes-never-become-ready.md) |
 | GO13b | open | `TestUploadsContinueBesideAStalledFileChannel` | [uploads-fail-beside-stalled-file-channel](bugs/uploads-fail-beside-stalled-file-channel.md) |
 | HA2 | open | `TestIDOfAnotherTenantIsNeverReportedAsLost` | [foreign-id-reported-as-lost](bugs/foreign-id-reported-as-lost.md) |
 | OV1 | open | `TestOverloadOfSeveralNodesKeepsTheLatency` | [minimum-window](minimum-window.md) |

@@ -75,3 +75,18 @@ Each of these 21 runs passed, on `158d4412` or `4c765981`.
 | `stalled-disk` | `--command=fence`, `--fault=pause` |
 | `blocked-log` | `--fault=pause` |
 | `first-name-server-down` | `--event=link`, `--event=restart`, `--event=site` |
+
+## After the last fixes
+
+The 271 scripts without the stress scripts ran again on `f63c0426`: 258 passed, and the same 13 did not. The fixes of QK1, QM7, QZ1, QZ2 and QZ4 came later.
+
+The 11 stress scripts ran on `a2993bb7`, three at a time: 8 passed. These three failed, and did so again in a second run.
+
+| Script | Result | Bug |
+| --- | --- | --- |
+| `catch_up_starves_signers` | A request waited 15.1 and 10.5 s. | [GT10](bugs/catch-up-starves-signers.md), open |
+| `overload_silences_requests` | `in_sync` returned after 11.7 and 15.1 s, and one silence lasted 5.6 s. | [GT8](bugs/overload-silences-requests.md), open again |
+| `idle_nodes_never_become_ready` | 80 nodes on three cores were not ready after 90 s. | [GT9](bugs/idle-nodes-never-become-ready.md), open again |
+
+An independent tester's history check ran for 26 minutes on `f63c0426`: 22 histories with 476,658 operations and 491 faults had no violation and 8 missed time limits. It reported all 64 planted errors.
+It has no TLS, backups, wrong clocks or restored sites.

@@ -18,3 +18,6 @@ the tester's script passed in 2 of 2 runs, with the cluster ready after 51 and 6
 
 **Cost.** During such a delay and for up to 18 s after it, a node finds a silent node down after up to 2.2 s, and its election timeout is up to 2.5 to 5 s. A killed process is still found at once.
 If most of a site is delayed, its verdict on the other takes up to 3 s, or 4.5 s while it has no call there. The first delay after a quiet time still causes false changes of liveness.
+
+**Open again.** The script failed in two later runs on `a2993bb7`, with 13,000 changes of liveness in the first, and in one on `21b7c7af`. Each ran beside other stress scripts. So the fix only narrows the bug, and no further one was tried.
+`TestFirstSchedulingDelayChangesNoLiveness` shows the false changes that remain, which are the likely cause, and may fail. It does not start 80 nodes.

@@ -23,4 +23,7 @@
 
 **Cost.** On saturated cores and for up to 18 s afterwards, a request can get 503 after 2.4 s in the queue, or 3.2 s in all. If writes then take over 0.6 s for another reason, the window shrinks too.
 
+**Open again.** The script failed in two later runs on `a2993bb7`, with silences of 4.2 and 5.6 s, and 11.7 and 15.1 s until `in_sync`, against limits of 4.25 and 10 s. It took 19.8 s on `21b7c7af`. Each ran beside other stress scripts.
+No further fix was tried. K37's test, `TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence`, shows that silence.
+
 **Open: OV1.** With six nodes the simulation's p99 fell from 6.6 to 1.9 s, and its test demands 1 s. That needs a window of about 0.3 s, which a healthy write on busy machines can exceed. A saturated disk causes no scheduling delay, so its minimum window remains.

@@ -23,6 +23,7 @@ import (
 // A pause simulates the time for which a node on saturated cores is not scheduled.
 func TestSchedulingDelayAtRequestTimeoutCausesNoLongSilence(t *testing.T) {
 	knownbug.AllowFailure(t, "K37", `is not less than or equal to "4.25s"`)
+	knownbug.AllowFailure(t, "GT8", `is not less than or equal to "4.25s"`)
 	// maxSilence is the API's 4 s, plus the allowance of the no_hang check.
 	const pauseOffset, schedulingDelay, maxSilence = 3 * time.Second, 1500 * time.Millisecond, 4250 * time.Millisecond
 	s := scenario.Start(t)
